@@ -563,6 +563,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [New guards refused sound tables](bug-sound-tables-refused.md)
 - [Newcomers outvoted the machines that stayed after a notice](bug-newcomers-outvote-those-that-stay.md)
 - [Odd ids and ordinary parts were misread](bug-odd-ids-and-parts.md)
+- [One Ctrl-C does not end the reading of a finished run's backup (open)](bug-ctrl-c-while-a-backup-is-read.md)
 - [One `predict` stranded a run that had finished while detached](bug-predict-strands-a-finished-run.md)
 - [One bad file made a whole backup useless](bug-one-file-loses-the-backup.md)
 - [One column got two roles](bug-column-with-two-roles.md)

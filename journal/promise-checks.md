@@ -24,6 +24,24 @@ which also says how to repeat it. Every node is its own process, and every machi
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
+## After the last fixes of 0.2.0
+
+These ran on 751a9015, which has the last change of the source, beside the whole test suite, at a load of 40 to 120 on 32 cores. None had a wrong bit, a lost epoch or a passed cap.
+
+| run, seed | minutes | faults | epochs | calls | verdict |
+|---|---|---|---|---|---|
+| thousand 99002, with 1,000 nodes | 3.4 | 4 | 44 | none | held |
+| grid 99003, Ray | 7.8 | 24 | 957 | 3,206 | held |
+| triplets 99004, Slurm | 7.8 | 26 | 659 | 4,300 | **failed** "no healthy node blamed", once |
+| record of requests 99010, learned embeddings and racks | 6 | 18 | 270 | 1,232 | held |
+| record of requests 99011, a backup in a bucket | 6 | 12 | 780 | 1,091 | held |
+
+In 99004, `kill_machine` struck the batch script's host, and the stall named all nodes. The record's samples show that all were indeed gone within 2 s, as the job's steps ended with their `srun`.
+So the stall was true, and the checker does not know of that effect. It was not changed, and the seed was not repeated.
+
+Before those fixes, 13 records of requests ran on 841bd210, with seeds from 98001, 225 faults and 16,515 calls. Ten held, three of them but for the known stall of a `train` that is cut off, and three after their checker was eased for what the pages allow.
+98003 showed [a notice that never ends](bug-notice-never-ends-with-quick-epochs.md), 98014 [a coordinator that keeps being killed](bug-coordinator-keeps-being-killed.md), and 98011 had an invalid job.
+
 ## Under Ray and Slurm, after the fixes for launchers
 
 The author of those fixes ran these, on four cores that they shared with each other and with tests, at a load of 24 to 207 on 32. None had a wrong bit, a lost epoch or a passed cap.

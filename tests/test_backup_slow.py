@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import shutil
+import signal
 import threading
 import time
 
@@ -78,3 +79,29 @@ def test_a_finished_run_mends_a_backup_that_takes_long_to_read(lab: Lab, proxy) 
     is_mended, proxy.rule = threading.Event(), rule
     lab.train(job)
     assert is_mended.is_set() and shard.read_bytes() == good
+
+
+class ReadsOnError(Exception):
+    """A command that had Ctrl-C still read all of a complete backup."""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ReadsOnError, reason="only a second Ctrl-C ends the reading of a backup"
+)
+def test_one_ctrl_c_ends_the_reading_of_a_complete_backup(lab: Lab, proxy) -> None:  # noqa: F811
+    training = {"backup": URL, "epochs": 8, "keep_epochs": "all", "eval_every": 0}
+    lab.train(job := lab.job(lab.dataset(graphs.messy()), training=training, **grid(1, 1)))
+    read: set[str] = set()
+
+    def rule(request) -> None:
+        if found := re.search(r"(\d{6})-\w+/stage", request.path):
+            read.add(found[1])
+            time.sleep(1)
+
+    proxy.rule = rule
+    train = lab.spawn(lab.binary, "train", job)
+    train.wait_for("a read of a shard", lambda: read)
+    train.send_signal(signal.SIGINT)
+    train.finish(None)
+    if len(read) == len(epochs_in(proxy.folder / "backups/one")):
+        raise ReadsOnError

@@ -5,7 +5,7 @@ import shutil
 from test_from import successor
 
 
-def check_a_copy_keeps_its_epochs(lab, job) -> None:
+def check_a_copy_keeps_its_epochs(lab, job, *, doubts_its_latest: bool) -> None:
     """Its original has trained on and moved, so only the hosts' `scratch` tells of that."""
     first, copy, moved = lab.train(job).folder, successor(lab, job, 7), successor(lab, job, 13)
     shutil.copytree(first, copy.run)
@@ -15,6 +15,11 @@ def check_a_copy_keeps_its_epochs(lab, job) -> None:
         assert f"those of {first}, which has gone on" in lab.stratum(*command, code=2).stderr
         assert copy.run.latest_epoch() == 6
         lab.export(copy.run, "--epoch", 6)
+        export = lab.stratum("export", copy.run, lab.fresh("weights"), code=int(doubts_its_latest))
+        verify = lab.stratum("verify", copy.run, code=int(doubts_its_latest))
+        said = f"has since gone on from {first}" if doubts_its_latest else "wrote epoch 6"
+        assert said in export.stderr
+        assert "epoch 6: good" in verify.stdout
 
     # The two ways on that the refusal names.
     shutil.rmtree(copy.run.folder / "credentials")

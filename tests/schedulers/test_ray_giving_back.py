@@ -117,7 +117,7 @@ def test_a_collector_completes_the_backup(lab, site, job, command, out):
 
 
 def test_a_copy_whose_original_has_moved_keeps_its_epochs(lab, site, job):
-    check_a_copy_keeps_its_epochs(lab, job)
+    check_a_copy_keeps_its_epochs(lab, job, doubts_its_latest=True)
     assert site.reserved_machines() == 0
 
 

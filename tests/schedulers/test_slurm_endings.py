@@ -58,7 +58,7 @@ def test_a_copy_of_a_run_does_not_meet_the_originals_stores(lab, job):
 
 
 def test_nor_does_one_whose_original_has_moved(lab, job):
-    check_a_copy_keeps_its_epochs(lab, job)
+    check_a_copy_keeps_its_epochs(lab, job, doubts_its_latest=False)
 
 
 def test_a_later_commands_agents_do_not_train_on_where_a_killed_one_left_off(lab, job):

@@ -517,6 +517,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Arguments beside `x_dict` were left out or made up](bug-arguments-beside-x-dict.md)
 - [Attaching to 128 machines flooded `train`](bug-attaching-floods-train.md)
 - [Attaching with a changed job dropped two warnings](bug-attaching-drops-warnings.md)
+- [Bytes between racks pass the plan's bound if each stage has a rack (open)](bug-bound-between-racks-of-stages.md)
 - [Bytes on their way from and to a bucket were not checked](bug-remote-pieces-unchecked.md)
 - [Doubtful labels, row numbers and headers were taken at face value](bug-tables-taken-at-face-value.md)
 - [Draws and filters on edges went wrong](bug-draws-and-filters-on-edges.md)
@@ -620,6 +621,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Under Ray, a new `scratch` called the run lost if Ray reserved other hosts](bug-ray-new-scratch-on-other-hosts.md)
 - [Under Ray, an agent that had notice never came back](bug-ray-agent-never-returns.md)
 - [Under Slurm, a backup landed on a compute host](bug-slurm-backup-on-a-compute-host.md)
+- [Under Slurm, a one-way cut of the script's host was laid to a healthy machine (open)](bug-slurm-one-way-cut-of-the-batch-host.md)
 - [Under Slurm, a spare that had taken over logged no stall](bug-spare-logs-no-stall.md)
 - [Under Slurm, no epochs were logged while the batch host was away](bug-no-epochs-logged-without-the-batch-host.md)
 - [Under Slurm, results stayed on a compute host](bug-slurm-results-on-a-compute-host.md)

@@ -33,6 +33,7 @@ These ran on 751a9015, which has the last change of the source, beside the whole
 | thousand 99002, with 1,000 nodes | 3.4 | 4 | 44 | none | held |
 | grid 99003, Ray | 7.8 | 24 | 957 | 3,206 | held |
 | triplets 99004, Slurm | 7.8 | 26 | 659 | 4,300 | **failed** "no healthy node blamed", once |
+| threads 99005, Slurm | 7.7 | 31 | 867 | 3,823 | **broken**: [a one-way cut was laid to a healthy machine](bug-slurm-one-way-cut-of-the-batch-host.md) |
 | record of requests 99010, learned embeddings and racks | 6 | 18 | 270 | 1,232 | held |
 | record of requests 99011, a backup in a bucket | 6 | 12 | 780 | 1,091 | held |
 

@@ -119,3 +119,26 @@ def test_bad_racks_are_refused(lab):
     job = lab.job(lab.dataset(graphs.messy()), **grid(2, 1, machines=2, racks=3))
     assert "cluster.racks" in lab.stratum("plan", job, code=2).stderr
     assert "no spaces" in lab.stratum("agent", "--rack", "row 1", code=2).stderr
+
+
+class OverTheBoundError(Exception):
+    """An epoch sent more between racks than its plan allows."""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=OverTheBoundError, reason="only the rows between stages are counted"
+)
+def test_the_bound_holds_if_each_stage_has_a_rack(lab):
+    racks = {"machines": 8, "racks": 2, "uplink_rate": "50Mbit/s"}
+    dataset = lab.fresh("dataset")
+    lab.stratum("generate", dataset, "--vertices=20", "--edges=100", "--classes=2")
+    job = lab.job(
+        dataset,
+        model={"kind": "gcn", "num_layers": 6, "hidden_channels": 1},
+        training={"epochs": 2, "eval_every": 0},
+        optimizer={"clip_grad_norm": 0.5},
+        **grid(4, 2, {"stash": "recompute"}, **racks, **RATES),
+    )
+    crossed = lab.train(job).events("epoch_saved")[-1]["bytes_between_racks"]
+    if crossed > (most := plan_of(job)["bytes_between_racks"]):
+        raise OverTheBoundError(f"{crossed} bytes, against {most}")

@@ -27,6 +27,8 @@ pub struct CoordinatorProcess {
 struct Running {
     process: Process,
     assignment: AssignmentId,
+    /// The key that guards its writes. Under any other, even of this agent, etcd refuses them all.
+    leader: Leader,
     etcd: Target,
     heard: Time,
 }
@@ -58,8 +60,11 @@ impl CoordinatorProcess {
             self.running = None;
             return Ok(());
         };
-        self.running
-            .take_if(|running| running.assignment != assignment.spec.id || now >= running.heard + SILENCE);
+        self.running.take_if(|running| {
+            running.assignment != assignment.spec.id
+                || running.leader != *leader
+                || now >= running.heard + SILENCE
+        });
         match &mut self.running {
             Some(running) if running.etcd != etcd => {
                 running.process.tell(&etcd);
@@ -83,7 +88,8 @@ impl CoordinatorProcess {
                 spec.others.extend(joined);
                 process.tell(&Briefing { spec, leader: leader.clone(), credentials, bind: self.port.bind });
                 process.tell(&etcd);
-                self.running = Some(Running { process, assignment: assignment.spec.id, etcd, heard: now });
+                let (assignment, leader) = (assignment.spec.id, leader.clone());
+                self.running = Some(Running { process, assignment, leader, etcd, heard: now });
             }
             _ => {}
         }

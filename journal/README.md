@@ -498,6 +498,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [After an upgrade, nothing could reach a detached Ray run](bug-upgrade-strands-a-ray-run.md)
 - [Agents that a run had left vouched for an old epoch](bug-left-agents-vouch.md)
 - [An agent of the last release trained a new run with its old bits](bug-old-agent-trains-a-new-run.md)
+- [An agent that was elected a second time had a coordinator that could not write](bug-elected-again-cannot-write.md)
 - [An appended zip archive kept only its last chunk](bug-appended-zip.md)
 - [An assignment that a full disk refused was never written](bug-assignment-never-written.md)
 - [An earlier version's datasets kept their leaks and low scores in silence](bug-older-datasets-mislead.md)

@@ -7,6 +7,6 @@
 **Cause,** by reading. Where no stage is spread over racks, `bytes_between_racks` in `crates/planner/src/prediction.rs` counts only the rows that stages hand on. It leaves out what else they tell each other, such as sums for clipping and the harm of rounding.
 Without `clip_grad_norm` the first job kept its bound.
 
-**Why it stays.** No fix was tried, as it was found after the last change of the source.
+**Why it stays.** No fix was tried, as it was found last, and costs only a few bytes.
 
 **Test.** `test_the_bound_holds_if_each_stage_has_a_rack` in `tests/test_racks.py` is expected to fail.

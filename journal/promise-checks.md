@@ -26,7 +26,7 @@ The last column also counts what the bugs' scripts and the project's own admissi
 
 ## After the last fixes of 0.2.0
 
-These ran on 751a9015, which has the last change of the source, beside the whole test suite, at a load of 40 to 120 on 32 cores. None had a wrong bit, a lost epoch or a passed cap.
+These ran on 751a9015, which lacks only the fix that the soak led to, beside the whole test suite, at a load of 40 to 120 on 32 cores. None had a wrong bit, a lost epoch or a passed cap.
 
 | run, seed | minutes | faults | epochs | calls | verdict |
 |---|---|---|---|---|---|
@@ -34,6 +34,7 @@ These ran on 751a9015, which has the last change of the source, beside the whole
 | grid 99003, Ray | 7.8 | 24 | 957 | 3,206 | held |
 | triplets 99004, Slurm | 7.8 | 26 | 659 | 4,300 | **failed** "no healthy node blamed", once |
 | threads 99005, Slurm | 7.7 | 31 | 867 | 3,823 | **broken**: [a one-way cut was laid to a healthy machine](bug-slurm-one-way-cut-of-the-batch-host.md) |
+| relayed-soak 99001, meant for 55 minutes | 26.1 | 98 | 1,979 | 7,834 | **broken**: [it stalled for good](bug-elected-again-cannot-write.md), which is mended. No soak has run since |
 | record of requests 99010, learned embeddings and racks | 6 | 18 | 270 | 1,232 | held |
 | record of requests 99011, a backup in a bucket | 6 | 12 | 780 | 1,091 | held |
 

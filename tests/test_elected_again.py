@@ -1,0 +1,32 @@
+"""An agent that wins the election a second time has a coordinator that can write."""
+
+import signal
+import time
+
+import graphs
+from faults import Underway
+from harness import RATES, grid
+
+# Longer than a lease.
+LAPSE_SECONDS = 7
+
+
+def test_a_restarted_agent_whose_lease_lapses_goes_on_saving(lab):
+    underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **grid(3, 1, **RATES)))
+    underway.save_more()
+
+    def elected() -> str:
+        started = underway.run.events("service_started")
+        return [it["machine"] for it in started if it["role"] == "coordinator"][-1]
+
+    underway.stall_after(underway.pids("agent", machine=elected()))
+    # With etcd frozen, every lease lapses. With the others frozen too, the same agent wins again.
+    (winner,) = underway.pids("agent", machine=elected())
+    others, members = [it for it in underway.pids("agent") if it != winner], underway.pids("etcd")
+    underway.send(others + members, signal.SIGSTOP)
+    time.sleep(LAPSE_SECONDS)
+    underway.send(members, signal.SIGCONT)
+    time.sleep(LAPSE_SECONDS / 2)
+    underway.send(others, signal.SIGCONT)
+    underway.save_more(30)
+    underway.conclude()

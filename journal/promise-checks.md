@@ -38,6 +38,8 @@ These ran on 751a9015, which lacks only the fix that the soak led to, beside the
 | record of requests 99010, learned embeddings and racks | 6 | 18 | 270 | 1,232 | held |
 | record of requests 99011, a backup in a bucket | 6 | 12 | 780 | 1,091 | held |
 
+Three short runs with old disks and frozen agents (99013 to 99015, 21 faults each) did not meet the soak's stall again. With its fix, 99016 added killed agents and a frozen etcd, and held through 28 faults.
+
 In 99004, `kill_machine` struck the batch script's host, and the stall named all nodes. The record's samples show that all were indeed gone within 2 s, as the job's steps ended with their `srun`.
 So the stall was true, and the checker does not know of that effect. It was not changed, and the seed was not repeated.
 

@@ -247,7 +247,8 @@ class Lab:
 
     def reference(self, job: Job) -> Run:
         run = Run(self.fresh("reference"))
-        self.stratum("reference", job, "--run", run)
+        # Linux shares busy cores out by session, and pytest's has one share for all its workers.
+        self.start("reference", job, "--run", run).finish()
         return run
 
     def export(self, run: Run, *options) -> dict[str, np.ndarray]:

@@ -4,6 +4,7 @@ import os
 import random
 import re
 import shutil
+import time
 from pathlib import Path
 
 import numpy as np
@@ -59,9 +60,9 @@ def dataset(lab: Lab) -> Path:
     return lab.dataset({"edge_index": draw.integers(n, size=(2, 3 * n))} | rows | masks)
 
 
-def join(lab: Lab, job: Job, train: Background, **folders: Path) -> list[Background]:
+def join(lab: Lab, job: Job, train: Background, *flags: str, **folders: Path) -> list[Background]:
     credentials = job.path.parent / job.tables["run"] / "credentials"
-    place = ["--join", train.join_address(), "--credentials", credentials]
+    place = ["--join", train.join_address(), "--credentials", credentials, *flags]
     return [lab.start("agent", *place, "--dir", it, "--name", name) for name, it in folders.items()]
 
 
@@ -302,3 +303,34 @@ def test_a_spare_is_given_no_slot_that_it_cannot_hold(lab, disks, lacks):
     saved = job.run.latest_epoch()
     train.wait_for("more epochs", lambda: job.run.latest_epoch() > saved + 5)
     assert "small" not in hosts()
+
+
+def beside_a_full_spare(lab: Lab, disks: Disks, rack: str) -> tuple[Job, Background, Path]:
+    """Two machines train, and the run's files have left the spare no room for a copy."""
+    job = lab.job(dataset(lab), model=TABLE, **grid(2, 1))
+    job.update(training={"epochs": 100_000}, cluster=MANUAL)
+    train = lab.start("train", job)
+    join(lab, job, train, "--rack", "first", a=(first := lab.fresh("a")), b=lab.fresh("b"))
+    train.wait_for("an epoch", job.run.latest_epoch)
+    [own] = (path.name for path in first.iterdir() if path.is_dir())
+    (folder := disks.seen(disk := disks.new(10e6)) / own).mkdir(mode=0o700)
+    (folder / "ballast").write_bytes(bytes(5_000_000))
+    join(lab, job, train, "--rack", rack, small=disk)
+    wait_until("the spare", lambda: "small" in (job.run.folder / "roster.json").read_text())
+    return job, train, disk
+
+
+def test_a_spare_with_no_room_for_a_copy_is_not_waited_for_as_the_third_holder(lab, disks):
+    job, train, _ = beside_a_full_spare(lab, disks, "first")
+    # An agent looks at its room every two seconds.
+    time.sleep(5)
+    saved = job.run.latest_epoch()
+    train.wait_for("more epochs", lambda: job.run.latest_epoch() > saved + 20)
+
+
+def test_a_stall_for_such_a_spare_in_the_only_other_rack_is_told(lab, disks):
+    job, train, disk = beside_a_full_spare(lab, disks, "second")
+    train.wait_for("the stall", lambda: "the disk of small is full" in train.log.read_text())
+    disks.resize(disk, 200e6)
+    saved = job.run.latest_epoch()
+    train.wait_for("more epochs", lambda: job.run.latest_epoch() > saved + 3)

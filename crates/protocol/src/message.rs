@@ -417,6 +417,19 @@ impl Source {
         }
     }
 
+    /// How much it brings from outboxes to keep.
+    pub fn new_bytes(&self) -> u64 {
+        match self {
+            Self::Outboxes(shards) => shards.iter().map(|(.., checksum)| checksum.bytes).sum(),
+            Self::Spread(Spread { share, origins, .. }) => origins
+                .iter()
+                .filter(|(shard, _)| share.shards.contains(shard))
+                .map(|(_, it)| if let Origin::Outbox(.., checksum) = it { checksum.bytes } else { 0 })
+                .sum(),
+            _ => 0,
+        }
+    }
+
     /// The machines whose stores it reads.
     pub fn holders(&self) -> Vec<&Machine> {
         match self {

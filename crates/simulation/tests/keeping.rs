@@ -161,6 +161,20 @@ fn a_lone_spare_in_another_rack_holds_every_epoch_and_saving_stalls_when_it_is_f
 }
 
 #[test]
+fn a_full_spare_is_not_waited_for_as_the_third_holder() -> Outcome {
+    let mut world = World::new(Setup { machines: 2, spares: 1, has_embeddings: true, ..Setup::default() });
+    world.amend(|spec| spec.needs = vec![Room { memory_bytes: 0, disk_bytes: 100 }; 2]);
+    world.run_to_epoch(10)?;
+    world.outgrow(2);
+    world.strike(FullDisk(2));
+    world.run_to_epoch(30)?;
+    world.heal(FullDisk(2));
+    world.run_to_epoch(60)?;
+    assert_eq!(world.copies_on(world.saved(), &[0, 1, 2]), 3);
+    Ok(())
+}
+
+#[test]
 fn a_full_disk_on_the_only_other_host_keeps_its_copies() -> Outcome {
     for (machines, spares) in [(3, 0), (2, 1)] {
         let mut world =

@@ -463,7 +463,9 @@ impl Agent {
                 Some(Phase::Running { base, released })
                     if base < released && self.commit_log().next_epoch() == released + 1
             ),
-            DiskWork::CheckRecords(..) | DiskWork::CheckLocal(_) | DiskWork::Probe | DiskWork::Pulse => false,
+            DiskWork::CheckRecords(..) | DiskWork::CheckLocal(_) | DiskWork::Probe(_) | DiskWork::Pulse => {
+                false
+            }
             _ => true,
         }
     }

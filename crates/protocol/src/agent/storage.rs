@@ -60,8 +60,8 @@ pub enum DiskWork {
     DiscardLocal(Epoch),
     /// Reads this many records back, and asks these machines for any that are missing.
     CheckRecords(u64, Vec<Machine>),
-    /// Finds out whether a disk that has refused a write has room for a copy again.
-    Probe,
+    /// Finds out whether a disk that has refused a write has room for a copy again, of at least so many bytes.
+    Probe(u64),
     /// Syncs a byte, as the disk's sign of life.
     Pulse,
 }
@@ -139,6 +139,8 @@ pub(super) struct Storage {
     scrub_at: Time,
     /// Since when the disk refuses writes, and why.
     error: Option<(Time, String)>,
+    /// The size of the new epoch's copy that it has refused since then.
+    refused_bytes: u64,
     /// When the next pulse or probe is due, or when the one under way began.
     pulse_at: Time,
     is_pulsing: bool,
@@ -183,6 +185,7 @@ impl Storage {
             scrub_began: None,
             scrub_at: now + SCRUB_REST,
             error,
+            refused_bytes: 0,
             pulse_at: now,
             is_pulsing: false,
             excused: Duration::ZERO,
@@ -263,7 +266,10 @@ impl Storage {
             if self.is_unlisted && !std::mem::replace(&mut self.is_listing, true) {
                 work.push(Work::Disk(DiskWork::List));
             }
-            work.push(Work::Disk(if self.error.is_some() { DiskWork::Probe } else { DiskWork::Pulse }));
+            // A spare may have no copy to go by. A worker's share may shrink again, so it goes by those that it has.
+            let is_spare = directive.is_some_and(|it| !it.run.placement.contains(&self.machine));
+            let probe = DiskWork::Probe(if is_spare { self.refused_bytes } else { 0 });
+            work.push(Work::Disk(if self.error.is_some() { probe } else { DiskWork::Pulse }));
         }
         if self.error.is_none() {
             work.extend(self.log.write().map(Work::Disk));
@@ -460,8 +466,10 @@ impl Storage {
                 self.given_up
                     .retain(|&it| self.log.commit_log.latest().is_some_and(|latest| latest.keeps(it)));
             }
-            DiskEvent::Done(task @ (DiskWork::Probe | DiskWork::Pulse)) => {
-                self.error.take_if(|_| task == DiskWork::Probe);
+            DiskEvent::Done(task @ (DiskWork::Probe(_) | DiskWork::Pulse)) => {
+                if task != DiskWork::Pulse {
+                    (self.error, self.refused_bytes) = (None, 0);
+                }
                 (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false);
             }
             DiskEvent::Done(DiskWork::Label(record)) => drop(self.busy.remove(&record.epoch)),
@@ -506,6 +514,9 @@ impl Storage {
             }
             DiskEvent::Refused(task, why) => {
                 self.error = Some((self.error.take().map_or(now, |(since, _)| since), why));
+                if let Some(DiskWork::Fetch(_, source, _)) = &task {
+                    self.refused_bytes = self.refused_bytes.max(source.new_bytes());
+                }
                 task.inspect(|task| self.abandon(now, task));
             }
             DiskEvent::Unavailable(task, why) => {
@@ -557,7 +568,7 @@ impl Storage {
             DiskWork::KeepLocal(ref local, ..) => self.local.abandon(now, local.epoch),
             DiskWork::Gather(_) => self.gatherer.settle(now, None),
             DiskWork::List => self.is_listing = false,
-            DiskWork::Probe => (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false),
+            DiskWork::Probe(_) => (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false),
             _ => {}
         }
     }

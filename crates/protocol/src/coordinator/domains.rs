@@ -54,7 +54,7 @@ impl Level {
 pub(super) struct Domains {
     hosts: Level,
     racks: Level,
-    /// Whether there is a third machine to hold epochs.
+    /// Whether a third machine can take new epochs.
     pub(super) has_third: bool,
 }
 
@@ -110,16 +110,16 @@ fn is_filled_up(heartbeat: &Heartbeat) -> bool {
 impl Coordinator {
     pub(super) fn find_domains(&self) -> Domains {
         // A machine with a slot is waited for in any case, until it has been replaced.
-        let counts = |machine: &&Machine| {
+        let takes_copies = |machine: &&Machine| {
             (self.run.placement.contains(machine) && !self.is_leaving(machine))
-                || self.detector.get(machine).is_some_and(is_filled_up)
                 || (!self.passed_over.contains_key(*machine)
                     && self.detector.get(machine).is_some_and(|it| self.is_dependable(machine, it)))
         };
+        let counts = |it: &&Machine| takes_copies(it) || self.detector.get(it).is_some_and(is_filled_up);
         let counted = Vec::from_iter(self.detector.known().filter(counts));
         let rack = |machine| Some((machine, self.detector.last_heartbeat(machine)?.rack?));
         let racks = Level::new(self.detector.known().filter_map(rack), &counted, RACKS.min(self.spec.copies));
-        let has_third = counted.len() > 2;
+        let has_third = self.detector.known().filter(takes_copies).count() > 2;
         Domains { hosts: self.find_hosts(&counted), racks, has_third }
     }
 

@@ -438,6 +438,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A label of -999 was trained on](bug-minus-999-is-a-target.md)
 - [A label that was unknown throughout a split counted as an F1 of 0](bug-macro-f1-counts-unknown-labels.md)
 - [A lasting cut between two machines stalled a run for good](bug-lasting-cut-stalls-for-good.md)
+- [A later `train` waited again for a machine that `--gone` had named](bug-gone-machine-awaited-again.md)
 - [A layer called `decoder` was taken for DistMult's rows](bug-own-decoder-taken-for-distmult.md)
 - [A link run refused another metric, and named only its loss](bug-metric-changes-the-loss-of-links.md)
 - [A log of over 4 kB hid every standstill of `train` itself](bug-long-log-hides-a-standstill.md)
@@ -482,13 +483,16 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A snapshot of a run's folder passed for the folder itself](bug-snapshot-taken-for-its-original.md)
 - [A spare from another rack took the traffic between racks past the plan's bound](bug-spare-passes-the-bound-between-racks.md)
 - [A spare got no tiles once the bucket had lost them](bug-bucket-has-no-spare-tiles.md)
+- [A spare with a full disk was waited for as the third holder](bug-full-spare-awaited-as-third-holder.md)
 - [A stored run was refused for want of room for third holders](bug-third-holder-refuses-stored-runs.md)
 - [A stored run without a velocity was called corrupt](bug-stored-run-without-velocity.md)
 - [A test could take the port of another's agent](bug-tests-shared-ports.md)
+- [A test's reference ran out of time in the whole suite](bug-slow-reference-in-the-suite.md)
 - [A trained copy or an export was not the module](bug-copy-and-export.md)
 - [A waiting Slurm job trained its old job over a run that had changed launchers](bug-slurm-job-outlives-a-change-of-launcher.md)
 - [A warm-up in unseen state never ended](bug-warm-up-in-unseen-state.md)
 - [A write through NumPy that changes no number raises no error](bug-write-through-numpy.md)
+- [After a blackout, `predict` refused a finished run as still training](bug-predict-after-a-blackout.md)
 - [After a blackout, a failed run was called `training` for 5 s](bug-failed-run-called-training.md)
 - [After a cut collection, a run left the machines that had its epochs](bug-cut-collection-leaves-the-machines.md)
 - [After a killed restore, a new run pruned the backup](bug-cut-restore-destroys-the-backup.md)
@@ -518,6 +522,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Arguments beside `x_dict` were left out or made up](bug-arguments-beside-x-dict.md)
 - [Attaching to 128 machines flooded `train`](bug-attaching-floods-train.md)
 - [Attaching with a changed job dropped two warnings](bug-attaching-drops-warnings.md)
+- [Beside `predict`, machines with empty or old disks vouched for an old epoch](bug-predict-lets-empty-machines-vouch.md)
 - [Bytes between racks pass the plan's bound if each stage has a rack (open)](bug-bound-between-racks-of-stages.md)
 - [Bytes on their way from and to a bucket were not checked](bug-remote-pieces-unchecked.md)
 - [Doubtful labels, row numbers and headers were taken at face value](bug-tables-taken-at-face-value.md)
@@ -586,6 +591,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Resuming under Slurm erased the last good copy of a shard](bug-mirror-loses-good-shards.md)
 - [Rot in a backup or in `kept/` was never mended](bug-rot-in-backup-or-kept-stays.md)
 - [Saves are over 10 s apart while a machine runs a tenth of the time (open)](bug-saves-far-apart-on-a-slow-machine.md)
+- [Saving stopped with no stall for a spare that had no room for one copy](bug-silent-stall-for-a-small-spare.md)
 - [Scores and embeddings were invented](bug-invented-scores-and-embeddings.md)
 - [Shards on Ray's former hosts were never used](bug-ray-former-hosts-shards.md)
 - [Slips of the processor passed where 075f0b3 had caught them](bug-slips-in-entry-wise-work.md)
@@ -669,6 +675,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [`train` deleted the user's `.backup/`](bug-train-deletes-hidden-backup-folder.md)
 - [`train` never found a run whose machines had all been replaced](bug-train-never-finds-replaced-machines.md)
 - [`train` never mended a backup that took over 30 s to read](bug-large-backup-never-mended.md)
+- [`train` on a failed run got the old failure, with no new try](bug-retry-gets-the-old-failure.md)
 - [`train` refused its own job if an earlier release had submitted it, and gave a renamed one a second](bug-slurm-job-of-an-earlier-release.md)
 - [`train` submitted a job beside a waiting one of the user's own script](bug-slurm-own-script-gets-a-second-job.md)
 - [`ulimit -v` hung a run, and `renice` ended one](bug-limits-of-the-shell.md)

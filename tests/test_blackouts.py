@@ -8,10 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from faults import Underway
-from harness import wait_until
+from faults import Underway, status
+from harness import Background, Job, Lab, wait_until
 from sites import Site
 from test_etcd_recovery import await_spares
+from test_passes import end, job_by_hand, join
 
 
 def test_a_machine_that_a_blackout_took_is_waited_for_until_train_is_back(lab):
@@ -79,3 +80,43 @@ def test_a_log_does_not_vouch_for_disks_that_were_backed_up_when_train_left(lab,
     wait_until("the advice", lambda: "`stratum train` goes on from" in told(), 60)
     time.sleep(15)
     assert "waiting for c" in told()
+
+
+def restart(lab: Lab, job: Job, agents: list[Background]) -> None:
+    for agent, name in zip(agents, "abc", strict=True):
+        lab.spawn(*agent.args, "--port", job.run.address_of("agent", name).rpartition(":")[2])
+
+
+def test_predict_takes_a_run_that_has_finished_while_detached_as_its_machines_come_back(lab):
+    job = job_by_hand(lab, 3, epochs=40, batches_per_epoch=10)
+    train = lab.start("train", job)
+    agents = join(lab, job, train, "abc")
+    train.wait_for("the last nodes", lambda: len(job.run.events("node_started")) == 3)
+    train.kill()
+    wait_until("the end", lambda: "finished" in lab.start("status", job.run).finish(code=None))
+    end(*agents)
+    restart(lab, job, agents)
+    lab.stratum("predict", job.run, lab.fresh("predictions", ".npy"))
+    assert status(lab, job.run).items() >= {"state": "finished", "epoch": 40}.items()
+
+
+def test_machines_that_lose_their_epochs_after_a_predict_vouch_for_no_earlier_one(lab):
+    job = job_by_hand(lab, 3)
+    train = lab.start("train", job)
+    agents = join(lab, job, train, "abc")
+    train.finish()
+    lab.stratum("predict", job.run, lab.fresh("predictions", ".npy"))
+    end(*agents)
+    for path in lab.folder.glob("[abc]/*/*"):
+        if not any(kept in path.name for kept in ("assignment", "name", "roster")):
+            lab.run("rm", "-r", path)
+    restart(lab, job, agents)
+    (laptop := lab.fresh("laptop")).mkdir(mode=0o700)
+    shutil.copytree(job.run.folder / "credentials", laptop / "credentials")
+    place = [laptop, "--join", job.run.address_of("agent", "a")]
+
+    def answer() -> re.Match | None:
+        asking = lab.start("status", *place, "--json")
+        return re.search(r'"epoch": ?(\d+)', asking.finish(code=None))
+
+    assert int(wait_until("an answer", answer)[1]) == 6

@@ -163,6 +163,16 @@ def test_machines_that_are_named_as_gone_are_not_waited_for(lab):
     assert "every copy of saved epoch 6 is lost" in train.finish(code=1)
 
 
+def test_nor_by_a_later_command_that_does_not_name_them(lab):
+    job = only_on_stopped_machines(lab).update(training={"epochs": 8})
+    for flags in (["--gone", "a,b"], []):
+        train = lab.start("train", job, *flags)
+        agents = [join(lab, job, train, name) for name in "cd"]
+        told = train.finish(code=1)
+        assert "every copy of saved epoch 6 is lost" in told and "may be on" not in told
+        stop(*agents)
+
+
 def test_a_run_whose_machines_share_a_host_says_so(lab):
     assert Site(lab).underway.train.log.read_text().count("share one host") == 1
 

@@ -246,3 +246,16 @@ fn a_run_that_has_failed_with_no_train_stays_so_until_one_comes() -> Outcome {
     }
     Ok(())
 }
+
+#[test]
+fn a_train_that_ends_the_wait_for_a_machine_gets_another_try() -> Outcome {
+    let mut world = failed_unattended(Cause::Process)?;
+    world.suffer(Blackout, SECOND)?;
+    world.strike(PowerLoss(2));
+    world.run(60 * SECOND)?;
+    world.restart_train();
+    world.run(10 * SECOND)?;
+    assert_eq!(world.failure(), None);
+    world.heal(PowerLoss(2));
+    trains_on(&mut world)
+}

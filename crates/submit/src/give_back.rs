@@ -1,7 +1,7 @@
 //! The one place where machines are let go, which is only after the run's folder and its backup have all that
 //! they keep.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -152,10 +152,12 @@ impl Session<'_> {
     }
 
     fn collect(&mut self, launcher: Launcher) -> Result<Collected> {
+        let named = self.given_up.iter().map(|name| Machine::from(name.as_str()));
+        let lost = BTreeSet::from_iter(named.chain(self.losses.gone.iter().cloned()));
         // A Slurm machine has nothing that its mirror lacks, and cannot be kept.
         let is_asked = |name: &_| match launcher {
             Launcher::Slurm => self.statuses.contains_key(name),
-            _ => !self.given_up.contains(&name.to_string()) || self.statuses.contains_key(name),
+            _ => !lost.contains(name) || self.statuses.contains_key(name),
         };
         let roster = self.roster();
         let agents = roster.contacts().iter().filter(|(name, _)| is_asked(name));
@@ -173,7 +175,7 @@ impl Session<'_> {
         let thread = background("collect", move || -> Result<_> {
             let run = || -> Result<_> {
                 let mut collected = collection.run()?;
-                collected.awaited.retain(|machine| !gone.contains(&machine.to_string()));
+                collected.awaited.retain(|machine| !lost.contains(machine));
                 Ok(collected)
             };
             let first = run()?;

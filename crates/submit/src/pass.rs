@@ -95,12 +95,12 @@ pub fn borrow_machines<'a>(
         let is_uncollected = !session.folder.state()?.has_ended || session.folder.path(RAY).exists();
         let found = session.find_cluster(&job, false)?;
         if let Some(theirs) = found.assignment.as_ref().filter(|it| is_wanted(it, &session.folder)) {
-            let has_failed = session.has_failed(theirs, found.is_live)?;
+            let ending = session.ending_of(theirs, found.is_live)?;
             ensure!(
-                has_failed || !found.is_live,
+                ending.is_some() || !found.is_live,
                 "the machines are still training this run; wait for it, or stop it first"
             );
-            if has_failed {
+            if ending == Some(Phase::Failed) {
                 session.log_failure(theirs.clone())?;
             }
         }
@@ -114,6 +114,8 @@ pub fn borrow_machines<'a>(
             session.complete_backup()?;
         }
         assignment = found.assignment.unwrap_or(assignment);
+        let announced = Some(session.folder.announced()?).filter(|&epoch| epoch > 0);
+        assignment.spec.reported = assignment.spec.reported.max(announced);
         if found.is_live {
             session.readdress(&mut assignment);
         }
@@ -124,20 +126,27 @@ pub fn borrow_machines<'a>(
 }
 
 impl Session<'_> {
-    /// Whether the machines have given the run up. After a blackout, it takes a new coordinator some seconds to say so.
-    fn has_failed(&mut self, theirs: &Assignment, is_live: bool) -> Result<bool> {
+    /// How the machines have ended the run, if they have. After a blackout, it takes a new coordinator some seconds to say.
+    fn ending_of(&mut self, theirs: &Assignment, is_live: bool) -> Result<Option<Phase>> {
         let newest = |session: &Self| {
             let runs = session.statuses.values().filter_map(|status| status.heartbeat.run.clone());
             runs.max_by_key(|run| run.version())
         };
-        let is_known = |session: &Self| newest(session).is_some_and(|run| run.earlier_failure.is_none());
+        let is_known = |session: &Self| {
+            newest(session).is_some_and(|run| {
+                let is_held_up = run.obstacle.is_some() || !run.overdue.is_empty();
+                let may_end = matches!(run.phase, Phase::Waiting | Phase::Finishing) && !is_held_up;
+                run.earlier_failure.is_none() && !may_end
+            })
+        };
         self.linger(REPLACE_AFTER, |session| {
             !is_live || is_known(session) || session.user.has_interrupted()
         })?;
         self.heed_user()?;
-        let Some(run) = newest(self).filter(|run| run.phase == Phase::Failed) else { return Ok(false) };
+        let ended = newest(self).filter(|run| matches!(run.phase, Phase::Finished | Phase::Failed));
+        let Some(run) = ended else { return Ok(None) };
         self.placed = (theirs.spec.id, run.placement.clone());
-        Ok(true)
+        Ok(Some(run.phase))
     }
 
     /// Completes the log of a run that has failed with no command attached. The machines forget why at their next assignment.

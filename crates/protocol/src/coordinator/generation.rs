@@ -61,6 +61,8 @@ impl Coordinator {
             return None;
         }
         (self.run.obstacle, self.run.overdue, self.run.dying) = Default::default();
+        let is_followed = self.detector.present().any(|(_, it)| it.knows_log);
+        self.run.is_unattended = !is_followed && matches!(self.spec.goal, Goal::Train(_));
         self.name_successors();
         let request = match stored.filter(|it| it.assignment == self.spec.id && it.id >= self.highest_heard())
         {

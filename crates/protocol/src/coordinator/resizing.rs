@@ -3,15 +3,13 @@
 use stratum_base::timeouts::{LATE, SHRINK_PATIENCE};
 
 use super::Coordinator;
-use crate::{Goal, Heartbeat, Machine, Phase, Resizing};
+use crate::{Heartbeat, Machine, Phase, Resizing};
 
 /// A run that has shrunk trains this many times as long as it waited before it grows, as the machine may fail again.
 const PROBATION: u32 = 4;
 
 impl Coordinator {
     pub(super) fn resizing(&mut self) -> Option<Resizing> {
-        let is_followed = self.detector.present().any(|(_, it)| it.knows_log);
-        self.run.is_unattended = !is_followed && matches!(self.spec.goal, Goal::Train(_));
         if !self.run.is_unattended || self.spec.leeway.is_none() {
             (self.setbacks.short_of, self.setbacks.hindered_since) = (None, None);
             return None;

@@ -632,7 +632,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [With BatchNorm, the first epoch sent more than the plan's bound](bug-first-epoch-passes-the-bound-on-bytes.md)
 - [With a full backup, `train` never ended](bug-full-backup-never-ends-train.md)
 - [With no backup, a first folder gave its own last epoch as the latest](bug-first-folder-with-no-backup.md)
-- [With quick epochs and no spare, a notice ran to its end (open)](bug-notice-never-ends-with-quick-epochs.md)
+- [With quick epochs and no spare, a notice ran to its end](bug-notice-never-ends-with-quick-epochs.md)
 - [With the user's decoder, a known pair's reverse counted as unknown](bug-own-decoder-ignores-reverses.md)
 - [With the user's decoder, a vertex of the tails' kind had no partners](bug-own-decoder-gives-tails-no-partners.md)
 - [Withheld labels were read as class 0](bug-withheld-labels-read-as-zero.md)

@@ -9,9 +9,10 @@ import time
 import psutil
 import pytest
 
+import graphs
 from faults import Underway
-from harness import wait_until
-from sites import Site
+from harness import grid, wait_until
+from sites import MANUAL, Site
 
 # Far under the agent's deadline of 25 s.
 PROMPTLY = 10
@@ -74,6 +75,16 @@ def test_both_holders_and_most_of_etcd_leave_and_the_run_goes_on(lab, give_notic
         site.underway.wait_for("the log", lambda: site.run.latest_epoch() >= saved + 20)
     lab.stratum("export", *elsewhere, lab.fresh("weights"), "--epoch", 0)
     site.underway.conclude()
+
+
+def test_one_of_four_leaves_though_quick_epochs_are_always_getting_a_third_copy(lab):
+    job = lab.job(lab.dataset(graphs.messy()), **grid(4, 1, machines=4, **MANUAL))
+    underway = Underway(lab, job)
+    run = ["--join", underway.train.join_address(), "--credentials", job.run.folder / "credentials"]
+    agents = [lab.start("agent", *run, "--name", it, "--dir", lab.folder / it) for it in "abcd"]
+    underway.save_more(30)
+    agents[-1].terminate()
+    assert "could not hand" not in agents[-1].finish()
 
 
 @pytest.mark.parametrize("give_notice", [signal_agent, signal_all_its_processes])

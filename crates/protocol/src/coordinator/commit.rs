@@ -205,10 +205,7 @@ impl Coordinator {
                 it.stored.uncommitted.contains_key(&epoch)
                     && (it.has_sound_disk() || self.run.placement.contains(machine))
             });
-            let has_third = !self.wants_third(epoch)
-                || holders.iter().filter(|it| !self.is_leaving(it)).count() > self.spec.copies
-                || self.has_synced_local_shards_beside(epoch, &holders);
-            named.extend((has_third && self.are_enough(&holders)).then_some(holders)?);
+            named.extend(self.is_safe_with(epoch, &holders).then_some(holders)?);
         }
         Some((sum.clone(), named.into_iter().take(MOST_NAMED).cloned().collect()))
     }

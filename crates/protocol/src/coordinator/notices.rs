@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 
 use stratum_base::timeouts::{LATE, SILENCE};
 
+use super::replication::those_of;
 use super::{Coordinator, Request};
 use crate::{Epoch, Heartbeat, Machine, Phase, Share};
 
@@ -130,9 +131,12 @@ impl Coordinator {
         let is_kept = |&epoch: &Epoch| keeping.is_none_or(|it| it.keeps(epoch));
         let copies = heirs.min(self.spec.copies);
         let staying = || self.detector.present().filter(|(_, it)| !it.is_leaving);
-        // Each new epoch brings more local shards, so no record is waited for.
+        // Each new epoch brings more local shards, so no record is waited for, nor a copy of an epoch that is safe.
         let is_whole = |epoch| {
-            self.pieces(epoch).copies_on(|(_, it)| self.lasts(it)) >= copies && !self.is_being_copied(epoch)
+            let pieces = self.pieces(epoch);
+            let is_safe = |holders| self.is_safe_with(epoch, &those_of(holders, |_, it| self.lasts(it)));
+            pieces.copies_on(|(_, it)| self.lasts(it)) >= copies
+                && (!self.is_being_copied(epoch) || pieces.holders.iter().map(Vec::as_slice).all(is_safe))
         };
         let placed = |machine| self.run.placement.contains(machine) || self.run.is_successor(machine);
         let awaits_tiles =
@@ -209,9 +213,8 @@ fn the_last_heir_stays_until_its_own_notice_is_known() {
     assert_eq!([dismissed("ab"), dismissed("abc")], [[false; 3], [true; 3]]);
 }
 
-/// A known issue. The leaver's nodes train on, and a third copy of the newest epoch may always be on its way.
+/// The leaver's nodes train on, and a third copy of the newest epoch may always be on its way.
 #[test]
-#[should_panic(expected = "it is never let go")]
 fn a_leaver_does_not_wait_for_the_third_copy_of_every_new_epoch() {
     use crate::store::{Checksum, LocalShards, LocalState};
     use crate::{Record, RunSpec, Source, Stored, Tasks, Time};
@@ -242,4 +245,40 @@ fn a_leaver_does_not_wait_for_the_third_copy_of_every_new_epoch() {
     };
     assert!(is_let_go(false));
     assert!(is_let_go(true), "it is never let go");
+}
+
+#[test]
+fn it_waits_for_a_third_copy_only_while_its_own_local_shards_stand_in_for_that() {
+    use crate::store::{Checksum, LocalShards, LocalState};
+    use crate::{Record, RunSpec, Source, Stored, Tasks, Time};
+
+    let is_let_go = |with_local_shards: &str| {
+        let machines = Vec::from(["a", "b", "c", "d"].map(Machine::from));
+        let spec = RunSpec { copies: 2, slots: vec![Vec::new(); 4], machines, ..RunSpec::default() };
+        let (mut coordinator, mut records) = (Coordinator::new(Time::ZERO, "b".into(), 1, spec), Vec::new());
+        coordinator.stored = Some(None);
+        (0..20).any(|epoch| {
+            let (keeping, facts) = Default::default();
+            records.push(Record::after(records.last(), &keeping, "w".into(), Vec::new(), facts));
+            for name in ["a", "b", "c", "d"] {
+                let mut stored = Stored { known: epoch + 1, synced: epoch + 1, ..Stored::default() };
+                let whole = Checksum::of(b"w");
+                let local = LocalShards { epoch, stages: 1, whole, shards: [(0, whole)].into() };
+                stored
+                    .local
+                    .extend(with_local_shards.contains(name).then_some((epoch, LocalState::Good(local))));
+                stored.copies.extend("bc".contains(name).then_some(epoch));
+                let (run, records) = (Some(coordinator.run.clone().into()), records.clone());
+                let heartbeat =
+                    Heartbeat { run, is_leaving: name == "a", stored, records, ..Heartbeat::default() };
+                coordinator.hear(Time::ZERO, &name.into(), heartbeat);
+            }
+            let fetch = vec![(epoch, Source::Copies(vec!["b".into()]))];
+            coordinator.tasks.insert("d".into(), Tasks { fetch, ..Tasks::default() });
+            coordinator.note_notices();
+            coordinator.domains = coordinator.find_domains();
+            coordinator.dismissals()(&"a".into())
+        })
+    };
+    assert_eq!(["ad", "a", "ab"].map(is_let_go), [true, false, false]);
 }

@@ -89,6 +89,14 @@ impl Coordinator {
             && (self.is_older(epoch) || !self.has_local_shards_beside(epoch, holders))
     }
 
+    /// Whether a piece is as safe with these `holders` as a new epoch must be. Synced local shards stand in for a third copy.
+    pub(super) fn is_safe_with(&self, epoch: Epoch, holders: &[&Machine]) -> bool {
+        self.are_enough(holders)
+            && (!self.wants_third(epoch)
+                || holders.iter().filter(|it| !self.is_leaving(it)).count() > self.spec.copies
+                || self.has_synced_local_shards_beside(epoch, holders))
+    }
+
     /// Whether a piece needs no other machine than its `holders`.
     pub(super) fn is_well_placed(&self, epoch: Epoch, holders: &[&Machine]) -> bool {
         self.are_enough(holders)

@@ -14,7 +14,8 @@ Checking the share beside the fetch was weighed, and would race with its manifes
 
 **Cost.** Such a query wakes twice a second while it waits. Nothing changes for one that is being answered, or for new epochs.
 
-**Tests.** `a_silent_server_is_waited_for_only_while_that_is_needed` in `crates/cluster/src/net/query.rs`, and `crates/protocol/tests/hung_fetches.rs`. The finder's script resumed after 11 s, twice of twice, as its control does.
+**Tests.** `a_silent_server_is_waited_for_only_while_that_is_needed` in `crates/cluster/src/net/query.rs`, and `crates/protocol/tests/hung_fetches.rs`. `crates/agent/src/hung_fetches.rs` runs the agent's own loop, store and client against a holder that never answers.
+It fails if the loop does not pass its sources on, if a query does not heed them, or if a holder that is still named is given up. The finder's script resumed after 11 s, twice of twice, as its control does.
 
 **What the tests leave out.** The expected failure demanded a check beside the running fetch, which would race with its manifest, so it was replaced. A second reader found the new pair weaker:
 they hold that the holder is dropped, and that a needless wait ends, but would pass without what joins the two in `crates/agent/src/context.rs`. Only the finder's script has tried that.

@@ -9,6 +9,8 @@ mod context;
 pub mod coordinator;
 mod counting;
 mod discovery;
+#[cfg(test)]
+mod hung_fetches;
 mod leader;
 mod nodes;
 mod notice;

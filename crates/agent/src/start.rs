@@ -91,33 +91,7 @@ pub fn run(options: Options, ending: Ending) -> Result<()> {
     let (input, inputs) = mpsc::channel();
     let (context, listener, coordinator_port) = settle(options, input.clone())?;
     let (context, now) = (Arc::new(context), Time::ZERO);
-    let caller = Caller { name: context.name.clone(), contact: context.contact };
-    let mut state = Loop {
-        sender: Sender::new(context.credentials.clone(), &caller),
-        agent: Agent::new(now, context.name.clone(), context.contact.started, context.store.recover())
-            .at(disk::location_of(&context.dir))
-            .in_rack(context.options.rack),
-        nodes: Nodes::new(context.clone(), input.clone(), node_niceness),
-        coordinator: CoordinatorProcess::new(coordinator_port, input.clone()),
-        planner: super::PlannerProcess::new(input.clone(), node_niceness),
-        leader: None,
-        renewed: (0, None),
-        submitters: Default::default(),
-        reported: None,
-        discovery: Discovery::new(context.clone(), input.clone()),
-        witness: Default::default(),
-        run_log: Default::default(),
-        backup: Default::default(),
-        port_watch: Default::default(),
-        spare_tiles: Default::default(),
-        rounds_due: now,
-        room_due: None,
-        etcd_bytes: 0,
-        keepalive: Keepalive::default(),
-        last_complaint: String::new(),
-        inputs: input.clone(),
-        context: context.clone(),
-    };
+    let mut state = Loop::new(now, &context, coordinator_port, &input, node_niceness);
     if !context.options.emulated {
         state.take(now, Input::Room(super::probe::room(&context)));
     }
@@ -146,7 +120,48 @@ pub fn run(options: Options, ending: Ending) -> Result<()> {
     Ok(())
 }
 
-fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext, Listener, Reserved)> {
+impl Loop {
+    pub(crate) fn new(
+        now: Time,
+        context: &Arc<AgentContext>,
+        coordinator_port: Reserved,
+        input: &mpsc::Sender<Input>,
+        node_niceness: i32,
+    ) -> Self {
+        let caller = Caller { name: context.name.clone(), contact: context.contact };
+        Self {
+            sender: Sender::new(context.credentials.clone(), &caller),
+            agent: Agent::new(now, context.name.clone(), context.contact.started, context.store.recover())
+                .at(disk::location_of(&context.dir))
+                .in_rack(context.options.rack),
+            nodes: Nodes::new(context.clone(), input.clone(), node_niceness),
+            coordinator: CoordinatorProcess::new(coordinator_port, input.clone()),
+            planner: super::PlannerProcess::new(input.clone(), node_niceness),
+            leader: None,
+            renewed: (0, None),
+            submitters: Default::default(),
+            reported: None,
+            discovery: Discovery::new(context.clone(), input.clone()),
+            witness: Default::default(),
+            run_log: Default::default(),
+            backup: Default::default(),
+            port_watch: Default::default(),
+            spare_tiles: Default::default(),
+            rounds_due: now,
+            room_due: None,
+            etcd_bytes: 0,
+            keepalive: Keepalive::default(),
+            last_complaint: String::new(),
+            inputs: input.clone(),
+            context: context.clone(),
+        }
+    }
+}
+
+pub(crate) fn settle(
+    options: Options,
+    input: mpsc::Sender<Input>,
+) -> Result<(AgentContext, Listener, Reserved)> {
     stratum_base::private::check_not_planted(&options.credentials)?;
     let credentials = Credentials::load(&options.credentials)?;
     // A real machine's folder may serve one run after another, and their epochs must never mix.

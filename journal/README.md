@@ -407,7 +407,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A command gave an older epoch just as a pass ended](bug-pass-taken-for-training.md)
 - [A command that had lost its folder wrote into another](bug-command-writes-into-another-folder.md)
 - [A comment swallowed all later rows of a file with CR line ends](bug-comment-swallows-rows.md)
-- [A coordinator that kept being killed stayed on its machine (open)](bug-coordinator-keeps-being-killed.md)
+- [A coordinator that kept being killed stayed on its machine](bug-coordinator-keeps-being-killed.md)
 - [A copied project trained the original](bug-copied-project-trains-the-original.md)
 - [A copy of a run's folder lost its epochs to the original's later ones](bug-copy-meets-the-originals-stores.md)
 - [A copy of a run's folder shared the original's backup and machines](bug-copy-shares-machines-and-backup.md)

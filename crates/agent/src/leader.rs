@@ -39,12 +39,14 @@ impl CoordinatorProcess {
     }
 
     /// Takes in the output of the coordinator with this serial number. Fails if that has ended by its own fault.
-    pub fn take(&mut self, now: Time, serial: u64, output: Output) -> Result<()> {
+    pub fn take(&mut self, now: Time, context: &AgentContext, serial: u64, output: Output) -> Result<()> {
         match output {
             _ if serial != self.serial => {}
             Output::Line(_) => self.running.iter_mut().for_each(|running| running.heard = now),
             Output::Exit(exit) => {
-                ensure!(self.running.take().is_none() || exit.killed, "the coordinator {}", exit.how)
+                let has_died = self.running.take().is_some();
+                context.etcd.state().has_coordinator_died |= has_died;
+                ensure!(!has_died || exit.killed, "the coordinator {}", exit.how)
             }
         }
         Ok(())

@@ -177,7 +177,7 @@ impl Loop {
             },
             Input::Coordinator(serial, output) => {
                 self.coordinator
-                    .take(now, serial, output)
+                    .take(now, &self.context, serial, output)
                     .unwrap_or_else(|error| self.complain(format!("{error:#}")));
             }
         }

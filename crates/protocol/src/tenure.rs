@@ -7,6 +7,9 @@ use stratum_base::timeouts::{LATE, REPLACE_AFTER, SILENCE};
 
 use crate::Time;
 
+/// A machine on which the coordinator has died this often within [`REPLACE_AFTER`] lets another try.
+const MOST_DEATHS: usize = 3;
+
 /// What the machines that hold a lease say of the coordinator.
 #[derive(Clone, Copy, Debug)]
 pub struct Following {
@@ -24,9 +27,16 @@ pub struct Tenure {
     failing_since: Option<Time>,
     resigned_at: Option<Time>,
     resignations: u32,
+    /// When its coordinator has lately died.
+    deaths: Vec<Time>,
 }
 
 impl Tenure {
+    /// The coordinator has ended, and not at its agent's wish. Each may live long enough for most machines to hear it.
+    pub fn on_coordinator_death(&mut self, now: Time) {
+        self.deaths.push(now);
+    }
+
     /// Whether the machine gives the leader's key up now, given its `following` if it has that key.
     ///
     /// It holds on for longer each time, or on a network where no machine does better none would lead for long enough.
@@ -36,8 +46,11 @@ impl Tenure {
         self.failing_since = is_failing.then(|| self.failing_since.unwrap_or(now));
         let patience = SILENCE * (1 + self.resignations);
         let resigns = self.failing_since.take_if(|since| now >= *since + patience).is_some();
+        self.resignations += u32::from(resigns);
+        self.deaths.retain(|&at| following.is_some() && now < at + REPLACE_AFTER);
+        let resigns = resigns || self.deaths.len() >= MOST_DEATHS;
         if resigns {
-            (self.resigned_at, self.resignations) = (Some(now), self.resignations + 1);
+            (self.resigned_at, self.deaths) = (Some(now), Vec::new());
         }
         resigns
     }

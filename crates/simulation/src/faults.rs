@@ -110,7 +110,11 @@ impl World {
                 node.into_iter().flat_map(|node| &mut node.run).for_each(|run| run.weights ^= 1);
             }
             Fault::KillCoordinator => {
-                self.hosts.iter_mut().flat_map(|it| &mut it.up).for_each(|up| up.coordinator = None)
+                for up in self.hosts.iter_mut().flat_map(|it| &mut it.up) {
+                    if up.coordinator.take().is_some() {
+                        up.tenure.on_coordinator_death(up.clock.read(self.now));
+                    }
+                }
             }
             Fault::Rot(host) => self.hosts[host].store.0.rot(&mut self.rng),
             Fault::PowerLoss(host) | Fault::EmptyDisk(host) | Fault::OldDisk(host) => self.power_off(host),

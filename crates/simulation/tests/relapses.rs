@@ -119,9 +119,7 @@ fn an_elected_machine_that_restarts_now_and_then_stays_elected() -> Outcome {
     Ok(())
 }
 
-/// A known issue. Nothing counts the deaths of the coordinator's own process, so its machine stays elected.
 #[test]
-#[should_panic(expected = "its machine stays elected")]
 fn a_coordinator_that_keeps_being_killed_moves_to_another_machine() {
     let mut world = training(Setup::default()).unwrap();
     let victim = world.elected().expect("one is elected");
@@ -133,4 +131,16 @@ fn a_coordinator_that_keeps_being_killed_moves_to_another_machine() {
         world.run(5 * STEP).unwrap();
     }
     panic!("its machine stays elected");
+}
+
+#[test]
+fn one_that_is_killed_twice_now_and_then_stays() -> Outcome {
+    let mut world = training(Setup::default())?;
+    let elected = world.elected();
+    for pause in [LATE, REPLACE_AFTER].repeat(3) {
+        world.strike(KillCoordinator);
+        world.run(pause)?;
+        assert_eq!(world.elected(), elected);
+    }
+    Ok(())
 }

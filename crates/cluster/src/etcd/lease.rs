@@ -137,7 +137,7 @@ impl Lease<'_> {
         wake();
         let is_due = self.leads || lock(state).is_leaving || Instant::now() >= self.survey_at;
         let is_settled = !is_due || self.survey(etcd, wanted.0, revision)?;
-        self.resign_if_unheard(etcd)?;
+        self.resign_if_failing(etcd)?;
         Ok(is_settled && self.leader_at.is_some())
     }
 
@@ -163,10 +163,13 @@ impl Lease<'_> {
         Ok(false)
     }
 
-    /// Gives the leader's key up, if this machine's coordinator is not heard.
-    fn resign_if_unheard(&mut self, etcd: &mut Etcd) -> Result<()> {
+    /// Gives the leader's key up, if this machine's coordinator is not heard, or keeps dying.
+    fn resign_if_failing(&mut self, etcd: &mut Etcd) -> Result<()> {
         let (leader, following) = {
-            let state = lock(&self.shared.state);
+            let mut state = lock(&self.shared.state);
+            if std::mem::take(&mut state.has_coordinator_died) {
+                self.tenure.on_coordinator_death(self.began.elapsed());
+            }
             let agents = || state.registrations.iter().filter(|(name, _)| name.as_str() != SUBMITTER);
             let (machines, unled) = (agents().count(), agents().filter(|(_, it)| it.is_unled).count());
             (state.leader.clone(), Following { machines, unled, is_waiting: state.is_waiting })

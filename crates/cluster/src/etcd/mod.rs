@@ -110,6 +110,8 @@ pub struct State {
     pub is_unled: bool,
     /// Whether the coordinator cannot go on without a machine that it does not hear.
     pub is_waiting: bool,
+    /// Whether its own coordinator has died since the lease was last renewed.
+    pub has_coordinator_died: bool,
     /// Whether a process that started later holds this one's name. This one then takes no part until that is gone.
     pub has_lost_its_name: bool,
     /// How long a host that has lost its lease keeps its member.

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import graphs
+from faults import Underway
 from harness import grid, wait_until
 from sites import MANUAL, Site
 from test_disks import Disks, join
@@ -22,6 +23,10 @@ def give_notice(lab, agents: dict, names: str) -> None:
     for name in names:
         assert "could not hand" not in agents.pop(name).finish()
         shutil.rmtree(lab.folder / name)
+
+
+def records_on(lab, name: str) -> int:
+    return sum(it.read_bytes().count(b"\n") for it in lab.folder.glob(f"{name}/*/ledger"))
 
 
 @pytest.mark.parametrize("train", ["stays", "is gone", "leaves last"])
@@ -39,6 +44,25 @@ def test_two_of_three_machines_leave_and_etcd_keeps_its_quorum(lab, train):
     for name in "de":
         site.join(name, address)
     wait_until("more epochs", lambda: ledger.read_bytes().count(b"\n") > saved + 10)
+
+
+def test_a_leaver_does_not_count_on_the_vote_of_a_train_that_has_just_ended(lab):
+    job = lab.job(lab.dataset(graphs.messy()), **grid(2, 1, **MANUAL))
+    underway = Underway(lab, job)
+
+    def start_agent(name: str, address: str):
+        place = ["--credentials", job.run.folder / "credentials", "--dir", lab.folder / name]
+        return lab.start("agent", "--join", address, "--name", name, *place)
+
+    agents = {name: start_agent(name, underway.train.join_address()) for name in "ab"}
+    underway.save_more()
+    assert len(underway.pids("etcd")) == 3
+    underway.train.terminate()
+    underway.train.wait()
+    give_notice(lab, agents, "a")
+    saved = records_on(lab, "b")
+    start_agent("c", job.run.address_of("agent", "b"))
+    wait_until("more epochs", lambda: records_on(lab, "b") > saved + 10)
 
 
 class NeededACommandError(Exception):

@@ -130,8 +130,10 @@ impl Loop {
                     self.submitters.insert(from.contact.address, (now, follow));
                 }
                 Message::Status(status) if status.lineage.excludes(lineage(&self.context)) => {}
-                Message::Status(_) => {
-                    self.context.update_roster(|roster| roster.meet(&from.name, from.contact))
+                Message::Status(status) => {
+                    self.context.update_roster(|roster| roster.meet(&from.name, from.contact));
+                    let member = status.processes.iter().find(|it| it.part == Part::Service(Service::Etcd));
+                    member.into_iter().for_each(|it| self.context.etcd.state().hear_of_member(it.address));
                 }
                 Message::Heartbeat(_) => {}
             },

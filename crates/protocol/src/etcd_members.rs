@@ -145,6 +145,13 @@ pub fn shrinking(
         .map(|member| Change::Remove(member.id.clone()))
 }
 
+/// Whether the members that stay are a quorum by their hosts' leases, which outlive them, and too few of them answer.
+pub fn counts_on_the_silent(hosts: &[Host], members: &[Member], answers: impl Fn(&Member) -> bool) -> bool {
+    let stays = |member: &&Member| hosts.iter().any(|host| host.is_live && host.peer_url == member.peer_url);
+    let (staying, quorum) = (|| members.iter().filter(stays), members.len() / 2 + 1);
+    staying().count() >= quorum && staying().filter(|it| answers(it)).take(quorum).count() < quorum
+}
+
 /// Remembers the hosts on which a new member has not caught up in time, so that others are tried.
 #[derive(Debug, Default)]
 pub struct Learners {
@@ -228,6 +235,17 @@ mod tests {
         for members in [["leaver1", "b", "c"], ["leaver1", "leaver2", "submitter"]] {
             assert!(changes(&members, &members).is_empty());
         }
+    }
+
+    #[test]
+    fn a_leaver_does_not_count_on_a_member_that_has_only_its_lease_left() {
+        let waits = |names: &str| {
+            let hosts = Vec::from_iter(names.split(' ').map(host));
+            let members = Vec::from_iter(names.split(' ').map(|it| member(it, false)));
+            counts_on_the_silent(&hosts, &members, |it| it.id != "dead")
+        };
+        assert!(waits("leaver b dead"));
+        assert_eq!(["leaver b c", "leaver b c d dead", "leaver1 leaver2 dead"].map(waits), [false; 3]);
     }
 
     /// Two members outlive the loss of neither.

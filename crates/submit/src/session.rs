@@ -708,8 +708,10 @@ impl<'a> Session<'a> {
 
     /// If notices have left the machines no quorum without this command, it leaves as they did, and etcd shrinks.
     pub fn hand_over_vote(&mut self) -> Result<()> {
-        let is_needed =
-            |session: &Self| session.etcd.as_ref().is_some_and(|etcd| etcd.state().needs_submitter());
+        let is_needed = |session: &Self| {
+            let has_notice = |name: &_| session.statuses.get(name).is_some_and(|it| it.heartbeat.is_leaving);
+            session.etcd.as_ref().is_some_and(|etcd| etcd.state().needs_submitter(has_notice))
+        };
         let has_etcd = self.renewed.1.is_some_and(|renewed| self.clock.now() < renewed + SILENCE);
         let mut runs = self.statuses.values().filter_map(|status| status.heartbeat.run.as_ref());
         if runs.any(|run| !run.leaving.is_empty() || !run.left.is_empty()) && has_etcd && is_needed(self) {

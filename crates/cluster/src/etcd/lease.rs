@@ -9,7 +9,9 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use stratum_base::lock;
 use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SILENCE};
-use stratum_protocol::etcd_members::{Change, Host, Learners, Member, next_change, shrinking};
+use stratum_protocol::etcd_members::{
+    Change, Host, Learners, Member, counts_on_the_silent, next_change, shrinking,
+};
 use stratum_protocol::tenure::{Following, Tenure};
 use stratum_protocol::{AssignmentId, Machine};
 
@@ -242,7 +244,10 @@ impl Lease<'_> {
         let is_alone = hosts.iter().filter(|it| it.is_live && !it.is_submitter).count() == 1;
         let is_early = is_alone && self.shrinks_since.is_some_and(|it| it.elapsed() < LATE);
         let change = replacement.or(shrinking).filter(|_| etcd.is_bundled());
-        let is_settled = change.is_none();
+        // A member that is merely slow must not lose its vote, so a leaver only waits for its answer or its lease's end.
+        let is_settled = change.is_none()
+            && !(leavers.contains(&&self.shared.me.name)
+                && counts_on_the_silent(&hosts, &members, |it| self.shared.answers(cluster, it)));
         {
             let mut state = lock(&self.shared.state);
             if state.cluster.id != cluster {
@@ -255,6 +260,7 @@ impl Lease<'_> {
             }
             (state.members_are_right, self.registrations_at) = (is_settled, revision);
             (state.registrations, state.members, state.hints) = (registrations, members, Vec::new());
+            state.heard_of.clear();
         }
         // A learner is refused until it has caught up, and the next turn tries again.
         let _ = match change.filter(|_| self.leads) {

@@ -2,7 +2,8 @@
 //!
 //! A host cannot know whether its disk is old. So a member that comes back while a quorum lives is removed, and the
 //! host joins again with an empty folder as a learner, which has no vote until it has caught up. A member starts from
-//! its disk only when most members' hosts are there and none has a quorum, as after a blackout.
+//! its disk only when most members' hosts are there and none has a quorum, as after a blackout. One to which
+//! etcd had shrunk is a quorum by itself, so it first gives any machines that have joined since the time to call.
 
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpStream};
@@ -12,7 +13,7 @@ use std::sync::mpsc::{self, Receiver};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, POLL, REPLACE_AFTER};
+use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, POLL, REPLACE_AFTER, SILENCE};
 use stratum_base::{ByteSize, bad_input, lock};
 use stratum_job::{ClusterSpec, Launcher};
 use stratum_protocol::Time;
@@ -176,7 +177,7 @@ impl Runner<'_> {
             self.wipe()?;
         } else if now >= self.not_before {
             self.not_before = now + HEARTBEAT;
-            self.come_back(members)?;
+            self.come_back(now, members)?;
         }
         saving
     }
@@ -253,7 +254,7 @@ impl Runner<'_> {
     }
 
     /// etcd was last known to list a member for this host, and none runs.
-    fn come_back(&mut self, known: &[Member]) -> Result<()> {
+    fn come_back(&mut self, now: Time, known: &[Member]) -> Result<()> {
         let mut others = lock(&self.shared.state).endpoints_and_hints();
         others.retain(|&other| other != self.ports[1].address);
         // A quorum that has just lost its leader is given time to elect another.
@@ -261,7 +262,8 @@ impl Runner<'_> {
         let Some(members) = (0..2 * others.len()).find_map(|_| etcd.members().ok()) else {
             let voters = known.iter().filter(|member| !member.is_learner).count();
             let hosts_up = 1 + others.iter().filter(|&&other| is_up(other)).count();
-            return if self.has_data() && 2 * hosts_up > voters {
+            let awaits_calls = voters == 1 && self.saved.0.founders.len() > 1 && now < SILENCE;
+            return if self.has_data() && 2 * hosts_up > voters && !awaits_calls {
                 self.start(Vec::new(), "existing", false)
             } else {
                 Ok(())

@@ -17,7 +17,7 @@ mod fence;
 mod lease;
 mod member;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -118,6 +118,8 @@ pub struct State {
     pub patience: Duration,
     /// Where others say that the members listen for clients.
     pub hints: Vec<SocketAddr>,
+    /// See [`Self::hear_of_member`].
+    heard_of: BTreeSet<SocketAddr>,
     /// The members, as etcd last listed them.
     members: Vec<Member>,
     /// Whether they were then the ones that there should be.
@@ -152,10 +154,12 @@ impl State {
     }
 
     /// Whether the submitter has a member, and some machines that stay have votes but are no quorum without it.
-    pub fn needs_submitter(&self) -> bool {
+    /// A machine's own word that it `has_notice` comes up to a second before its registration shows that.
+    pub fn needs_submitter(&self, has_notice: impl Fn(&Machine) -> bool) -> bool {
         let is_submitters = |it: &Member| it.name.as_ref().is_some_and(|name| name.as_str() == SUBMITTER);
         let stays = |it: &&Member| {
-            let registration = it.name.as_ref().and_then(|name| self.registrations.get(name));
+            let name = it.name.as_ref().filter(|name| !has_notice(name));
+            let registration = name.and_then(|name| self.registrations.get(name));
             !is_submitters(it) && registration.is_some_and(|it| it.member.is_some())
         };
         let voters = || self.members.iter().filter(|member| !member.is_learner);
@@ -163,8 +167,17 @@ impl State {
             && (1..=voters().count() / 2).contains(&voters().filter(stays).count())
     }
 
+    /// Another machine says that its own member listens for clients at `address`. If this host's disk names a single
+    /// voter, nothing else may show that the disk is old, and that etcd has grown since.
+    pub fn hear_of_member(&mut self, address: SocketAddr) {
+        if self.renewals == 0 && self.endpoints().len() == 1 {
+            self.heard_of.insert(address);
+        }
+    }
+
     fn endpoints_and_hints(&self) -> Vec<SocketAddr> {
         let mut endpoints = [self.endpoints(), self.hints.clone()].concat();
+        endpoints.extend(&self.heard_of);
         endpoints.sort();
         endpoints.dedup();
         endpoints
@@ -251,6 +264,7 @@ impl Participant {
             (state.members, state.member_runs) = (cluster.founders.iter().map(founder).collect(), None);
             (state.cluster, state.hints, state.leader, state.registrations) =
                 (cluster, Vec::new(), None, [].into());
+            state.heard_of.clear();
         }
         self.threads.iter().for_each(|thread| thread.thread().unpark());
     }
@@ -306,4 +320,20 @@ pub fn url(address: SocketAddr) -> String {
 
 fn address_in(url: &str) -> Option<SocketAddr> {
     url.strip_prefix("https://")?.parse().ok()
+}
+
+#[test]
+fn the_submitter_is_needed_as_soon_as_one_of_two_machines_tells_of_its_notice() {
+    let (mut state, address) = (State::default(), SocketAddr::from(([10, 0, 0, 1], 1)));
+    for name in ["a", "b", SUBMITTER].map(Machine::from) {
+        let (id, peer_url, client_url, assignment) = Default::default();
+        state.members.push(Member { id, name: Some(name.clone()), peer_url, client_url, is_learner: false });
+        let (contact, member) =
+            (Contact::new(address), Some(MemberAddresses { peer: address, client: address }));
+        let registration =
+            Registration { contact, assignment, member, rack: None, is_leaving: false, is_unled: false };
+        state.registrations.insert(name, registration);
+    }
+    assert!(!state.needs_submitter(|_| false));
+    assert!(state.needs_submitter(|name| name.as_str() == "a"));
 }

@@ -407,7 +407,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A command gave an older epoch just as a pass ended](bug-pass-taken-for-training.md)
 - [A command that had lost its folder wrote into another](bug-command-writes-into-another-folder.md)
 - [A comment swallowed all later rows of a file with CR line ends](bug-comment-swallows-rows.md)
-- [A coordinator that kept being killed stayed on its machine (open)](bug-coordinator-keeps-being-killed.md)
+- [A coordinator that kept being killed stayed on its machine](bug-coordinator-keeps-being-killed.md)
 - [A copied project trained the original](bug-copied-project-trains-the-original.md)
 - [A copy of a run's folder lost its epochs to the original's later ones](bug-copy-meets-the-originals-stores.md)
 - [A copy of a run's folder shared the original's backup and machines](bug-copy-shares-machines-and-backup.md)
@@ -610,6 +610,9 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [The last machine did not train on with newcomers](bug-leavers-forgotten-by-the-next-coordinator.md)
 - [The last machine lost etcd's quorum when `train` ended](bug-last-machine-needs-the-submitter.md)
 - [The last machine to be shut down takes etcd with it](bug-last-machine-takes-etcd.md)
+- [A leaver counted on the vote of a `train` that had just ended](bug-leaver-counts-on-a-dead-member.md)
+- [An old disk from when etcd had one member ran a second etcd](bug-old-disk-runs-a-second-etcd.md)
+- [After a blackout, a member of etcd may vote from an old disk](old-members-after-a-blackout.md)
 - [The loss of Ray's head ended `train`, and no stall was logged](bug-ray-head-loss-ends-train.md)
 - [The page listed accuracies as ROC-AUC](bug-page-lists-another-metric.md)
 - [The page showed a plan that had trained nothing](bug-plan-that-trained-nothing.md)
@@ -638,7 +641,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [With BatchNorm, the first epoch sent more than the plan's bound](bug-first-epoch-passes-the-bound-on-bytes.md)
 - [With a full backup, `train` never ended](bug-full-backup-never-ends-train.md)
 - [With no backup, a first folder gave its own last epoch as the latest](bug-first-folder-with-no-backup.md)
-- [With quick epochs and no spare, a notice ran to its end (open)](bug-notice-never-ends-with-quick-epochs.md)
+- [With quick epochs and no spare, a notice ran to its end](bug-notice-never-ends-with-quick-epochs.md)
 - [With the user's decoder, a known pair's reverse counted as unknown](bug-own-decoder-ignores-reverses.md)
 - [With the user's decoder, a vertex of the tails' kind had no partners](bug-own-decoder-gives-tails-no-partners.md)
 - [Withheld labels were read as class 0](bug-withheld-labels-read-as-zero.md)

@@ -9,6 +9,8 @@ mod context;
 pub mod coordinator;
 mod counting;
 mod discovery;
+#[cfg(test)]
+mod hung_fetches;
 mod leader;
 mod nodes;
 mod notice;
@@ -128,8 +130,10 @@ impl Loop {
                     self.submitters.insert(from.contact.address, (now, follow));
                 }
                 Message::Status(status) if status.lineage.excludes(lineage(&self.context)) => {}
-                Message::Status(_) => {
-                    self.context.update_roster(|roster| roster.meet(&from.name, from.contact))
+                Message::Status(status) => {
+                    self.context.update_roster(|roster| roster.meet(&from.name, from.contact));
+                    let member = status.processes.iter().find(|it| it.part == Part::Service(Service::Etcd));
+                    member.into_iter().for_each(|it| self.context.etcd.state().hear_of_member(it.address));
                 }
                 Message::Heartbeat(_) => {}
             },
@@ -175,7 +179,7 @@ impl Loop {
             },
             Input::Coordinator(serial, output) => {
                 self.coordinator
-                    .take(now, serial, output)
+                    .take(now, &self.context, serial, output)
                     .unwrap_or_else(|error| self.complain(format!("{error:#}")));
             }
         }

@@ -9,7 +9,9 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use stratum_base::lock;
 use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SILENCE};
-use stratum_protocol::etcd_members::{Change, Host, Learners, Member, next_change, shrinking};
+use stratum_protocol::etcd_members::{
+    Change, Host, Learners, Member, counts_on_the_silent, next_change, shrinking,
+};
 use stratum_protocol::tenure::{Following, Tenure};
 use stratum_protocol::{AssignmentId, Machine};
 
@@ -137,7 +139,7 @@ impl Lease<'_> {
         wake();
         let is_due = self.leads || lock(state).is_leaving || Instant::now() >= self.survey_at;
         let is_settled = !is_due || self.survey(etcd, wanted.0, revision)?;
-        self.resign_if_unheard(etcd)?;
+        self.resign_if_failing(etcd)?;
         Ok(is_settled && self.leader_at.is_some())
     }
 
@@ -163,10 +165,13 @@ impl Lease<'_> {
         Ok(false)
     }
 
-    /// Gives the leader's key up, if this machine's coordinator is not heard.
-    fn resign_if_unheard(&mut self, etcd: &mut Etcd) -> Result<()> {
+    /// Gives the leader's key up, if this machine's coordinator is not heard, or keeps dying.
+    fn resign_if_failing(&mut self, etcd: &mut Etcd) -> Result<()> {
         let (leader, following) = {
-            let state = lock(&self.shared.state);
+            let mut state = lock(&self.shared.state);
+            if std::mem::take(&mut state.has_coordinator_died) {
+                self.tenure.on_coordinator_death(self.began.elapsed());
+            }
             let agents = || state.registrations.iter().filter(|(name, _)| name.as_str() != SUBMITTER);
             let (machines, unled) = (agents().count(), agents().filter(|(_, it)| it.is_unled).count());
             (state.leader.clone(), Following { machines, unled, is_waiting: state.is_waiting })
@@ -239,7 +244,10 @@ impl Lease<'_> {
         let is_alone = hosts.iter().filter(|it| it.is_live && !it.is_submitter).count() == 1;
         let is_early = is_alone && self.shrinks_since.is_some_and(|it| it.elapsed() < LATE);
         let change = replacement.or(shrinking).filter(|_| etcd.is_bundled());
-        let is_settled = change.is_none();
+        // A member that is merely slow must not lose its vote, so a leaver only waits for its answer or its lease's end.
+        let is_settled = change.is_none()
+            && !(leavers.contains(&&self.shared.me.name)
+                && counts_on_the_silent(&hosts, &members, |it| self.shared.answers(cluster, it)));
         {
             let mut state = lock(&self.shared.state);
             if state.cluster.id != cluster {
@@ -252,6 +260,7 @@ impl Lease<'_> {
             }
             (state.members_are_right, self.registrations_at) = (is_settled, revision);
             (state.registrations, state.members, state.hints) = (registrations, members, Vec::new());
+            state.heard_of.clear();
         }
         // A learner is refused until it has caught up, and the next turn tries again.
         let _ = match change.filter(|_| self.leads) {

@@ -8,7 +8,7 @@ import pytest
 
 import graphs
 from faults import Underway, status
-from harness import Job, Lab, grid, held_port, wait_until
+from harness import Job, Lab, Run, grid, held_port, wait_until
 from test_backup import URL, epochs_in, job_with, status_once_known
 from test_from import successor
 from test_passes import end, job_by_hand, join
@@ -169,18 +169,26 @@ def test_an_image_from_before_a_restore_is_older_than_the_backup_too(lab: Lab) -
     assert status_once_known(lab, job.run)["epoch"] == 8
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it still counts as kept")
-def test_a_restore_gives_up_an_older_epoch_that_is_damaged(lab: Lab) -> None:
+@pytest.mark.parametrize("harmed", ["stage-0.safetensors", "manifest.json"])
+def test_a_restore_gives_up_an_older_epoch_that_is_damaged(lab: Lab, harmed: str) -> None:
     lab.train(job := job_with(lab, backup := lab.fresh("backup"), keep_epochs="all", eval_every=0))
     shutil.rmtree(job.run)
-    next(backup.glob("*/epochs/000003-*/stage-0.safetensors")).write_text("rot")
-    assert "epoch 3 is damaged" in lab.stratum("train", job, "--redo-lost-epochs").stderr
-    if "epoch 3 has 0" in lab.start("verify", job.run).finish(code=None):
-        pytest.fail("`verify` misses epoch 3 for as long as it is kept")
+    (copy,) = backup.glob("*/epochs/000003-*")
+    (copy / harmed).write_text("rot")
+    said = lab.stratum("train", job, "--redo-lost-epochs").stderr
+    assert "epoch 3 is damaged" in said and "never had" not in said
+    assert "warning" not in lab.stratum("train", job.update(training={"epochs": 8})).stderr
+    for place in (job.run, backup):
+        lab.stratum("verify", place)
+    assert (copy / "stage-0.safetensors").exists()
+    # Any other loss still counts.
+    for lost in list(lab.folder.glob("**/epochs/000004*")):
+        shutil.rmtree(lost)
+    for place in (job.run, backup):
+        assert "epoch 4 " in lab.stratum("verify", place, code=1).stderr
 
 
 @ROOT
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only its owner can mark it")
 def test_a_mark_from_a_copy_on_another_host_leaves_the_backup_to_the_original(lab: Lab) -> None:
     lab.train(job := job_with(lab, backup := lab.fresh("backup")))
     shutil.copytree(job.run.folder.rename(lab.fresh("unseen")), job.run)
@@ -188,5 +196,53 @@ def test_a_mark_from_a_copy_on_another_host_leaves_the_backup_to_the_original(la
     claim = (owner := backup / "stratum-backup.json").read_text()
     there = ["unshare", "--uts", "sh", "-c", 'hostname other && exec "$@"', "-"]
     lab.run(*there, lab.binary, "verify", job.run, "--recompute", 6, code=1)
-    if owner.read_text() != claim:
-        pytest.fail("the copy has taken the backup")
+    assert owner.read_text() == claim
+    assert "epoch 6 DIFFERS" in lab.stratum("export", backup, "out", "--epoch=6", code=1).stderr
+
+
+def export_from_volumes(lab: Lab, run: Run, other: Run, code: int) -> str:
+    """Puts each folder on a new file system, whose root has the same inode."""
+    volumes = "for it in $1 $2; do cp -a $it $it.0; mount -t tmpfs x $it; cp -a $it.0/. $it; done"
+    apart = ["unshare", "--mount", "sh", "-ec", f"{volumes}; $0 export $1 latest", lab.binary]
+    return lab.run(*apart, run, other, code=code).stderr
+
+
+@ROOT
+def test_a_folder_is_not_taken_for_a_later_one_with_its_inode(lab: Lab) -> None:
+    lab.environment["XDG_STATE_HOME"] = str(lab.fresh("state"))
+    with held_port() as address:
+        job = job_by_hand(lab).update(cluster={"listen": address})
+        agents = join(lab, job, train := lab.start("train", job), "ab")
+        train.finish()
+        later = successor(lab, job, 9)
+        shutil.copytree(job.run.folder / "credentials", later.run.folder / "credentials")
+        lab.stratum("train", later)
+        end(*agents)
+    assert f"gone on from {later.run.folder}" in export_from_volumes(lab, job.run, later.run, 1)
+
+
+@ROOT
+def test_a_snapshot_is_a_run_of_its_own_like_any_copy(lab: Lab) -> None:
+    lab.train(job := job_with(lab, lab.fresh("backup")))
+    snapshot = Run(shutil.copytree(job.run, lab.fresh("snapshot")))
+    lab.train(job.update(training={"epochs": 8}))
+    assert "wrote epoch 6" in export_from_volumes(lab, snapshot, job.run, 0)
+
+
+@pytest.mark.parametrize("host", ["same", pytest.param("other", marks=ROOT)])
+def test_a_copy_of_a_folder_that_was_training_takes_no_backup(lab: Lab, host: str) -> None:
+    underway = Underway(lab, job := job_by_hand(lab, backup="backup"))
+    agents = join(lab, job, underway.train, "ab")
+    underway.train.wait_for("the backup", lambda: any(epochs_in(lab.folder / "backup")))
+    underway.train.kill()
+    underway.train.wait()
+    end(*agents)
+    copy = successor(lab, job)
+    shutil.copytree(job.run, copy.run, ignore=shutil.ignore_patterns("credentials"))
+    claim = (owner := lab.folder / "backup/stratum-backup.json").read_text()
+    there = []
+    if host == "other":
+        there = ["unshare", "--uts", "sh", "-c", 'hostname other && exec "$@"', "-"]
+        job.run.folder.rename(lab.fresh("unseen"))
+    said = lab.run(*there, lab.binary, "train", copy, code=2).stderr
+    assert "a copy of the run" in said and owner.read_text() == claim

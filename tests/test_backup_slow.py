@@ -11,8 +11,9 @@ import time
 import pytest
 
 import graphs
-from harness import PATIENCE_SECONDS, Lab, grid
+from harness import PATIENCE_SECONDS, Lab, grid, wait_until
 from test_backup import URL, epochs_in, job_with
+from test_from import successor
 from test_import_buckets import proxy  # noqa: F401
 from test_supply import bucket  # noqa: F401
 
@@ -63,6 +64,18 @@ def test_a_copy_on_another_host_takes_no_backup_that_answers_late(lab: Lab, prox
     assert epochs_in(proxy.folder / "backups/one") == list(range(7))
 
 
+def test_nor_does_one_on_the_same_host(lab: Lab, proxy) -> None:  # noqa: F811
+    lab.train(job := job_with(lab, URL, keep_epochs="all"))
+    copy = successor(lab, job, cluster={"launcher": "manual", "listen": "127.0.0.1:0"})
+    shutil.copytree(job.run, copy.run, ignore=shutil.ignore_patterns("credentials"))
+    goes_on = threading.Event()
+    proxy.rule = lambda _: goes_on.wait(PATIENCE_SECONDS) and None
+    train = lab.start("train", copy)
+    wait_until("its word", lambda: train.poll() or "stratum agent" in train.log.read_text())
+    goes_on.set()
+    assert train.poll() == 2 and "is a copy of the run" in train.log.read_text()
+
+
 def test_a_finished_run_mends_a_backup_that_takes_long_to_read(lab: Lab, proxy) -> None:  # noqa: F811
     training = {"backup": URL, "epochs": 8, "keep_epochs": "all", "eval_every": 0}
     lab.train(job := lab.job(lab.dataset(graphs.messy()), training=training, **grid(1, 1)))
@@ -81,13 +94,6 @@ def test_a_finished_run_mends_a_backup_that_takes_long_to_read(lab: Lab, proxy) 
     assert is_mended.is_set() and shard.read_bytes() == good
 
 
-class ReadsOnError(Exception):
-    """A command that had Ctrl-C still read all of a complete backup."""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=ReadsOnError, reason="only a second Ctrl-C ends the reading of a backup"
-)
 def test_one_ctrl_c_ends_the_reading_of_a_complete_backup(lab: Lab, proxy) -> None:  # noqa: F811
     training = {"backup": URL, "epochs": 8, "keep_epochs": "all", "eval_every": 0}
     lab.train(job := lab.job(lab.dataset(graphs.messy()), training=training, **grid(1, 1)))
@@ -103,5 +109,4 @@ def test_one_ctrl_c_ends_the_reading_of_a_complete_backup(lab: Lab, proxy) -> No
     train.wait_for("a read of a shard", lambda: read)
     train.send_signal(signal.SIGINT)
     train.finish(None)
-    if len(read) == len(epochs_in(proxy.folder / "backups/one")):
-        raise ReadsOnError
+    assert len(read) < len(epochs_in(proxy.folder / "backups/one"))

@@ -143,6 +143,15 @@ def test_nor_is_its_epoch_0_or_its_best(lab, lost):
     assert f"epoch {other} is missing" in lab.stratum("verify", "second", code=1).stderr
 
 
+def test_nor_is_its_epoch_0_missed_by_a_run_with_no_backup(lab):
+    old = lab.job(lab.dataset(graphs.messy()), training={"backup": "backup"}, **grid(2, 1))
+    lab.train(old)
+    shutil.rmtree(*lab.folder.glob("backup/*/epochs/000000-*"))
+    new = successor(lab, old, 7, training={"backup": None})
+    assert "lacks epoch 0" in lab.stratum("train", new, "--from", "backup").stderr
+    lab.stratum("verify", new.run)
+
+
 def test_a_kill_halfway_loses_nothing(lab):
     old = lab.job(lab.dataset(graphs.messy()), training={"keep_epochs": "all", "epochs": 40})
     lab.train(old)

@@ -121,24 +121,31 @@ def test_bad_racks_are_refused(lab):
     assert "no spaces" in lab.stratum("agent", "--rack", "row 1", code=2).stderr
 
 
-class OverTheBoundError(Exception):
-    """An epoch sent more between racks than its plan allows."""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=OverTheBoundError, reason="only the rows between stages are counted"
-)
-def test_the_bound_holds_if_each_stage_has_a_rack(lab):
+@pytest.mark.parametrize("precision", ["float32", "int16"])
+def test_the_bound_holds_if_each_stage_has_a_rack(lab, precision):
     racks = {"machines": 8, "racks": 2, "uplink_rate": "50Mbit/s"}
     dataset = lab.fresh("dataset")
     lab.stratum("generate", dataset, "--vertices=20", "--edges=100", "--classes=2")
     job = lab.job(
         dataset,
         model={"kind": "gcn", "num_layers": 6, "hidden_channels": 1},
-        training={"epochs": 2, "eval_every": 0},
+        training={"epochs": 2, "eval_every": 0, "precision": precision},
         optimizer={"clip_grad_norm": 0.5},
         **grid(4, 2, {"stash": "recompute"}, **racks, **RATES),
     )
     crossed = lab.train(job).events("epoch_saved")[-1]["bytes_between_racks"]
-    if crossed > (most := plan_of(job)["bytes_between_racks"]):
-        raise OverTheBoundError(f"{crossed} bytes, against {most}")
+    assert 0 < crossed <= plan_of(job)["bytes_between_racks"]
+
+
+@pytest.mark.parametrize(("clips", "precision"), [(False, "float32"), (True, "int8")])
+def test_the_bound_between_nodes_holds_for_hand_offs_alone(lab, clips, precision):
+    lab.stratum("generate", dataset := lab.fresh("dataset"), "--vertices=4096", "--edges=20000")
+    job = lab.job(
+        dataset,
+        model={"kind": "gcnii", "num_layers": 4, "hidden_channels": 64},
+        training={"epochs": 2, "precision": precision, "staleness": 1},
+        optimizer={"clip_grad_norm": 0.5} if clips else {},
+        **grid(1, 3, machines=1, copies=1),
+    )
+    sent = max(it["bytes_between_nodes"] for it in lab.train(job).events("epoch_saved"))
+    assert sent <= plan_of(job)["bytes_between_nodes"]

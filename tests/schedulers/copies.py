@@ -2,6 +2,7 @@
 
 import shutil
 
+from harness import Job
 from test_from import successor
 
 
@@ -33,3 +34,19 @@ def check_a_copy_keeps_its_epochs(lab, job, *, doubts_its_latest: bool) -> None:
     # A folder that has only moved is not refused.
     shutil.rmtree(first)
     assert lab.train(moved).history() == lab.reference(moved).history()
+
+
+def check_a_copy_that_is_as_far_keeps_its_epochs(lab, job, epochs: int, **fewer) -> None:
+    """The original has trained to epoch 12 for `fewer` epochs, and the copy to its own `epochs`."""
+    first = lab.train(job.update(training={"keep_epochs": "all"})).folder
+    shutil.copytree(first, (copy := successor(lab, job, epochs)).run)
+    lab.train(job.update(training={"epochs": 12, **fewer}))
+    first.rename(lab.fresh("moved"))
+    at_home = {"launcher": "local", "scratch": None}
+    lab.train(Job(lab.fresh("job", ".toml"), dict(copy.tables)).update(cluster=at_home))
+    said = lab.start("train", copy).finish(code=None)
+    assert (copy.run.folder / "kept/epochs/000003").exists()
+    assert f"those of {first}, which has gone on" in said
+    shutil.rmtree(copy.run.folder / "credentials")
+    lab.train(copy.update(training={"epochs": 15}))
+    lab.export(copy.run, "--epoch", 8)

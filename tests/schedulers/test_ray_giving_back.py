@@ -11,7 +11,7 @@ import pytest
 
 from faults import Underway, status
 from harness import wait_until
-from schedulers.copies import check_a_copy_keeps_its_epochs
+from schedulers.copies import check_a_copy_keeps_its_epochs, check_a_copy_that_is_as_far_keeps_its_epochs
 from schedulers.ray_site import HEAD, WORKERS
 from schedulers.test_slurm_batch_host import words_of
 from test_from import successor
@@ -118,6 +118,12 @@ def test_a_collector_completes_the_backup(lab, site, job, command, out):
 
 def test_a_copy_whose_original_has_moved_keeps_its_epochs(lab, site, job):
     check_a_copy_keeps_its_epochs(lab, job, doubts_its_latest=True)
+    assert site.reserved_machines() == 0
+
+
+@pytest.mark.parametrize(("epochs", "fewer"), [(12, {"keep_epochs": 1}), (14, {"save_every": 6})])
+def test_so_does_one_that_has_trained_as_far(lab, site, job, epochs, fewer):
+    check_a_copy_that_is_as_far_keeps_its_epochs(lab, job, epochs, **fewer)
     assert site.reserved_machines() == 0
 
 

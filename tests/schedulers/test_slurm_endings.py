@@ -14,7 +14,7 @@ import graphs
 from audit.machines import send
 from faults import Underway
 from harness import grid, rewrite
-from schedulers.copies import check_a_copy_keeps_its_epochs
+from schedulers.copies import check_a_copy_keeps_its_epochs, check_a_copy_that_is_as_far_keeps_its_epochs
 from schedulers.slurm_site import SlurmSite
 from schedulers.test_slurm_batch_host import words_of
 
@@ -59,6 +59,10 @@ def test_a_copy_of_a_run_does_not_meet_the_originals_stores(lab, job):
 
 def test_nor_does_one_whose_original_has_moved(lab, job):
     check_a_copy_keeps_its_epochs(lab, job, doubts_its_latest=False)
+
+
+def test_nor_one_that_has_trained_as_far(lab, job):
+    check_a_copy_that_is_as_far_keeps_its_epochs(lab, job, 12, keep_epochs=1)
 
 
 def test_a_later_commands_agents_do_not_train_on_where_a_killed_one_left_off(lab, job):

@@ -258,6 +258,25 @@ def test_a_new_run_is_stalled_while_its_first_job_waits(isolated, short_folder):
     wait_until("the stall", is_told)
 
 
+def test_a_snapshot_with_the_folders_inode_waits_for_no_job(isolated, short_folder):
+    lab, _ = isolated, SlurmSite(isolated, short_folder, machines=2)
+    tables = grid(2, 1, launcher="slurm", scratch="scratch", sbatch=["--hold"])
+    job = lab.job(lab.dataset(graphs.messy()), **tables)
+    for folder in (job.run.folder, snapshot := lab.fresh("snapshot")):
+        folder.mkdir()
+    # The roots of two new file systems have the same inode.
+    script = """
+        for it in $2 $3; do mount -t tmpfs -o mode=700 x $it; done
+        $0 train $1 >said 2>&1 &
+        until $0 status $2 2>&1 | grep -q 'job 1 is pending'; do sleep 0.1; done
+        kill -KILL $!; wait
+        cp -a $2/. $3
+        for it in $2 $3; do $0 status $it 2>&1 | grep -c 'job 1 is pending' || true; done
+    """
+    told = lab.run("unshare", "--mount", "sh", "-ec", script, lab.binary, job, job.run, snapshot)
+    assert told.stdout.split() == ["1", "0"]
+
+
 def test_a_suspended_job_is_a_stall_with_nobody_attached(isolated, short_folder):
     lab, (site, underway) = isolated, start(isolated, short_folder)
     underway.train.kill()

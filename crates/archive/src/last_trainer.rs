@@ -3,8 +3,7 @@
 //! A folder that has attached to the machines cannot tell the earlier one so, as no command writes into another's folder.
 //! With the machines away, that one would pass for whole. Both can reach the user's home, if they are on one account.
 
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use stratum_base::private;
@@ -50,10 +49,8 @@ pub(crate) fn shows_outdated(folder: &RunFolder, newest: &Assignment) -> Option<
         let notes = in_state_home(NOTES).filter(|it| private::check_owner(it).is_ok())?;
         let last: Trainer =
             serde_json::from_slice(&std::fs::read(notes.join(name_of_note(&folder)?)).ok()?).ok()?;
-        // One folder may be mounted in two places.
-        let inode = |path: &Path| path.metadata().ok().map(|it| it.ino());
-        let is_a_copy = inode(&job.run).is_some_and(|original| Some(original) != inode(&folder.0));
-        (last.assignment > id && inode(&last.folder) != inode(&folder.0) && !is_a_copy).then(|| {
+        let is_a_copy = || job.run.exists() && !folder.is_at(&job.run);
+        (last.assignment > id && !folder.is_at(&last.folder) && !is_a_copy()).then(|| {
             let why = format!(
                 "the run has since gone on from {}. Name that folder, or start the machines' agents",
                 last.folder.display()

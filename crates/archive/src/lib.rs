@@ -26,7 +26,7 @@ use stratum_base::progress::unless_hung;
 use stratum_base::timeouts::{HEARTBEAT, LATE, PROMPT, STALL_DEADLINE, STORE_SCAN};
 use stratum_base::{BadInput, bad_input};
 use stratum_cluster::assignment::Assignment;
-use stratum_cluster::disk::{Folder, store_at};
+use stratum_cluster::disk::{last_recorded, store_at};
 use stratum_cluster::events::{Event, LogState};
 use stratum_cluster::identity::Filling;
 use stratum_cluster::net::{Client, Directory, Query, Roster, answer_from_store, resolve};
@@ -40,7 +40,7 @@ use stratum_cluster::verdicts::Verdicts;
 use stratum_job::{Job, Launcher};
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::saved::{Answers, Saved, Vantage};
-use stratum_protocol::store::{Contents, Store};
+use stratum_protocol::store::Contents;
 use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, REDO, Record, RunSpec, listed};
 use stratum_wire::Credentials;
 
@@ -675,27 +675,6 @@ fn read_silent_store(
 
 fn hangs(heartbeat: &Heartbeat) -> bool {
     heartbeat.stored.error.is_none() && heartbeat.silence_of(&Part::Disk) >= LATE
-}
-
-/// The epoch of a store's last record, or `from` if that is later, and whether all could be read that may say more.
-/// That is only the end of its commit log.
-fn last_recorded(store: &Store<Folder>, from: Epoch, is_in_use: bool) -> (Epoch, bool) {
-    let mut last = from;
-    let end = loop {
-        match store.records_from(last + 1) {
-            Ok(records) => last = records.last().map_or(last + 1, |record| record.epoch),
-            Err(error) => break error,
-        }
-    };
-    if is_in_use {
-        return (last, end.kind() == io::ErrorKind::NotFound);
-    }
-    // A later copy was never committed, unless the last line has rotted.
-    if store.list().is_ok_and(|epochs| epochs.last().is_none_or(|&newest| newest <= last)) {
-        return (last, true);
-    }
-    let Contents { commit_log, is_partial, .. } = store.survey(0);
-    (commit_log.latest().map_or(last, |latest| latest.epoch.max(last)), !is_partial)
 }
 
 /// Answers in the order that they come. Those who are late are left behind.

@@ -3,21 +3,35 @@
 //! Both have the same credentials, and so the same stores on the machines. A folder that has only moved lacks nothing
 //! that those have, and an old image that is put back in the run's place must catch up with them.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::Result;
 use stratum_base::bad_input;
-use stratum_protocol::Epoch;
+use stratum_protocol::{Epoch, Record};
 
 use crate::assignment::{ASSIGNMENT_FILE, Assignment};
-use crate::disk::store_at;
+use crate::disk::{last_recorded, store_at};
 use crate::run_folder::{CREDENTIALS, RunFolder};
 
-fn latest_in(store: &Path) -> Epoch {
-    store_at(store).survey(0).commit_log.latest().map_or(0, |it| it.epoch)
+/// The record of `epoch`, or of the later one that has skipped it.
+fn record_in(store: &Path, epoch: Epoch) -> Option<Record> {
+    store_at(store).records_from(epoch).ok()?.into_iter().next().filter(|it| it.first_epoch() <= epoch)
 }
 
 impl RunFolder {
+    /// Whether `path` leads to this very folder.
+    ///
+    /// One folder that is mounted twice may have two devices and one inode. So has a snapshot, but it sees no new file.
+    pub fn is_at(&self, path: &Path) -> bool {
+        let (Ok(one), Ok(other)) = (self.0.metadata(), path.metadata()) else { return false };
+        let sees_a_probe = || {
+            let Ok(probe) = tempfile::NamedTempFile::with_prefix_in(".probe-", &self.0) else { return true };
+            probe.path().file_name().is_some_and(|name| path.join(name).exists())
+        };
+        one.ino() == other.ino() && (one.dev() == other.dev() || sees_a_probe())
+    }
+
     /// Whether `assignment` was issued from a folder in another place.
     pub fn is_elsewhere_than(&self, assignment: &Assignment) -> bool {
         let theirs = &assignment.subject.job.run;
@@ -25,21 +39,32 @@ impl RunFolder {
     }
 
     /// For a folder that should have all of its run: fails if machines, whose assignment is `theirs`, have gone on to a
-    /// `latest` epoch for another folder.
-    pub fn check_is_not_overtaken(&self, theirs: &Assignment, latest: impl FnOnce() -> Epoch) -> Result<()> {
+    /// `latest` epoch for another folder. Their `record` of it would decide which epochs count.
+    pub fn check_is_not_overtaken(
+        &self,
+        theirs: &Assignment,
+        latest: impl FnOnce() -> Epoch,
+        record: impl FnOnce(Epoch) -> Option<Record>,
+    ) -> Result<()> {
         if !self.is_elsewhere_than(theirs) {
             return Ok(());
         }
-        let (latest, announced) = (latest(), self.announced()?);
-        if latest <= announced {
-            return Ok(());
-        }
-        let own = self.stores().iter().map(|(_, store)| latest_in(store)).fold(announced, Epoch::max);
-        if own < latest {
+        let (latest, announced, stores) = (latest(), self.announced()?, self.stores());
+        let own = match latest <= announced {
+            true => announced,
+            false => stores.iter().fold(announced, |own, (_, it)| last_recorded(&store_at(it), own, false).0),
+        };
+        // A job has one history, but each folder may have got there saving and keeping other epochs.
+        let has_parted = |theirs: Record| {
+            let mut ours = stores.iter().filter_map(|(_, store)| record_in(store, latest)).peekable();
+            ours.peek().is_some()
+                && ours.all(|it| (it.skipped, it.keeping()) != (theirs.skipped, theirs.keeping()))
+        };
+        if own < latest || record(latest).is_some_and(has_parted) {
             bad_input!(
                 "{} has its run up to epoch {own}, and would give its epochs up for those of {other}, which has gone on to \
                  epoch {latest} with the same credentials. Remove {} to make it a run of its own. If it is to take that \
-                 folder's place and its later epochs, move it to {other}",
+                 folder's place and its epochs, move it to {other}",
                 self.0.display(),
                 self.path(CREDENTIALS).display(),
                 other = theirs.subject.job.run.display(),
@@ -51,6 +76,7 @@ impl RunFolder {
     /// The same for a machine's `store`, before that is merged with its mirror in this folder.
     pub fn check_may_mirror(&self, store: &Path) -> Result<()> {
         let Ok(theirs) = store_at(store).load::<Assignment>(ASSIGNMENT_FILE) else { return Ok(()) };
-        self.check_is_not_overtaken(&theirs, || latest_in(store))
+        let latest = || last_recorded(&store_at(store), 0, false).0;
+        self.check_is_not_overtaken(&theirs, latest, |epoch| record_in(store, epoch))
     }
 }

@@ -18,8 +18,8 @@ use stratum_base::input::is_special;
 use stratum_base::private::Access;
 use stratum_base::{BadInput, private};
 use stratum_model::shard::Snapshot;
-use stratum_protocol::store::{Disk, LOCAL_FOLDER, PIECE_BYTES, PULSE_FILE, Store, shard_path};
-use stratum_protocol::{Location, Record};
+use stratum_protocol::store::{Contents, Disk, LOCAL_FOLDER, PIECE_BYTES, PULSE_FILE, Store, shard_path};
+use stratum_protocol::{Epoch, Location, Record};
 
 use self::mirror::Mirror;
 use self::remote::Export;
@@ -72,6 +72,27 @@ pub fn machine_store(
     }
     let failed = || format!("cannot mirror {} in {}", dir.display(), mirror.display());
     Ok((mirror::mirrored(dir, mirror).with_context(failed)?, lock))
+}
+
+/// The epoch of a store's last record, or `from` if that is later, and whether all could be read that may say more.
+/// That is only the end of its commit log.
+pub fn last_recorded(store: &Store<Folder>, from: Epoch, is_in_use: bool) -> (Epoch, bool) {
+    let mut last = from;
+    let end = loop {
+        match store.records_from(last + 1) {
+            Ok(records) => last = records.last().map_or(last + 1, |record| record.epoch),
+            Err(error) => break error,
+        }
+    };
+    if is_in_use {
+        return (last, end.kind() == io::ErrorKind::NotFound);
+    }
+    // A later copy was never committed, unless the last line has rotted.
+    if store.list().is_ok_and(|epochs| epochs.last().is_none_or(|&newest| newest <= last)) {
+        return (last, true);
+    }
+    let Contents { commit_log, is_partial, .. } = store.survey(0);
+    (commit_log.latest().map_or(last, |latest| latest.epoch.max(last)), !is_partial)
 }
 
 /// Removes the [surplus](stratum_protocol::Keeping::review) from a store that no coordinator looks after.

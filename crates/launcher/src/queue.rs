@@ -24,13 +24,19 @@ struct Trainer {
     name: Option<String>,
     /// How long the log was by then.
     logged_bytes: u64,
-    /// The path and the inode of the run's folder. A copy has neither.
+    /// The path and the inode of the run's folder.
     #[serde(default)]
     home: Option<(PathBuf, u64)>,
 }
 
 fn home_of(folder: &RunFolder) -> Option<(PathBuf, u64)> {
     Some((folder.0.canonicalize().ok()?, folder.0.metadata().ok()?.ino()))
+}
+
+/// A folder that has moved keeps its inode. So does a snapshot, but its original is still at home.
+fn is_copy_of((home, inode): &(PathBuf, u64), folder: &RunFolder) -> bool {
+    let is_snapshot = || home.metadata().is_ok_and(|it| it.ino() == *inode) && !folder.is_at(home);
+    home_of(folder).is_some_and(|ours| ours.0 != *home && (ours.1 != *inode || is_snapshot()))
 }
 
 /// Notes that this `start` of a job is to train the run. A full disk must not end the run, so it may fail.
@@ -58,12 +64,7 @@ enum Wait {
 /// A Slurm that is silent leaves that to the `log`, if that ends in a stall.
 pub fn wait_for_job(folder: &RunFolder, log: &LogState, spec: Option<&RunSpec>) -> Option<Result<Stall>> {
     let trainer: Trainer = folder.read(TRAINER).ok()??;
-    if trainer
-        .home
-        .as_ref()
-        .zip(home_of(folder))
-        .is_some_and(|(its, ours)| its.0 != ours.0 && its.1 != ours.1)
-    {
+    if trainer.home.as_ref().is_some_and(|home| is_copy_of(home, folder)) {
         return None;
     }
     let ending = log.ending.as_ref().filter(|_| log.bytes > trainer.logged_bytes);

@@ -6,7 +6,8 @@ use serde::Serialize;
 use stratum_base::{Stage, progress};
 use stratum_kernels::checksum::Seal;
 use stratum_kernels::packing::{FLOAT_HEADER_BITS, HEADER_BITS, TRAILER_WORDS};
-use stratum_plan::{Counts, Stash, in_flight};
+use stratum_model::rounding::Harm;
+use stratum_plan::{Counts, HANDOFF_WORDS, Stash, in_flight};
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
 use crate::delta_coding::{LINK_BOUND, MOST_SAVED_SHARE, SAVED_BITS, SAVED_OF_TOTALS, SAVED_OF_WANTED};
@@ -212,6 +213,21 @@ impl Layout<'_> {
         let beside = size_of::<Seal>() as u64 * tiles + 3 * FRAME_OVERHEAD_BYTES;
         [0, 1]
             .map(|way| 4.0 * work.handed_words[way] * rows as f64 + work.handed_matrices[way] * beside as f64)
+    }
+
+    /// What a node of `stage` sends to the neighbouring stages at most besides, and receives: the numbers in the notes that
+    /// go back, the clipping factor, and the headers of a large matrix's further frames. They take no time to speak of.
+    pub fn noted_bytes(&self, stage: usize, work: &Work, counts: &Counts) -> [f64; 2] {
+        let clips = self.job.optimizer.clip_grad_norm.is_some();
+        let words = usize::from(clips) * self.programs.model.layers()
+            + usize::from(self.job.training.rounds()) * Harm::WORDS;
+        let [back, on] = [8 * words as u64, u64::from(clips) * (8 + FRAME_OVERHEAD_BYTES)];
+        let [before, after] = [stage > 0, stage + 1 < self.stages as usize].map(u64::from);
+        let frames = |way: usize| {
+            (work.handed_words[way] * self.graph.rows(counts) as f64 / HANDOFF_WORDS as f64).floor()
+        };
+        let notes = [before * back + after * on, after * back + before * on];
+        [0, 1].map(|way| notes[way] as f64 + frames(way) * FRAME_OVERHEAD_BYTES as f64)
     }
 
     /// How much slower cores are for working side by side, if each node at work has `threads`.

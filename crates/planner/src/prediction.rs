@@ -375,9 +375,10 @@ impl Candidate<'_> {
         let works =
             Vec::from_iter(self.cut.stages.iter().map(|it| work(layout.programs, &it.layers, &it.stash)));
         for (counts, row) in layout.split.counts.iter().zip(machine_of.chunks(layout.stages as usize)) {
-            for (work, &machine) in works.iter().zip(row) {
+            for (stage, (work, &machine)) in works.iter().zip(row).enumerate() {
                 moved[machine as usize] += layout.exchanged_bytes(work, counts).iter().sum::<f64>()
-                    + layout.handed_bytes(work, counts).iter().sum::<f64>();
+                    + layout.handed_bytes(work, counts).iter().sum::<f64>()
+                    + layout.noted_bytes(stage, work, counts).iter().sum::<f64>();
             }
         }
         moved
@@ -401,7 +402,9 @@ impl Candidate<'_> {
             let hands_out =
                 |row: &[u32]| row[stage.max(1) - 1..stages.min(stage + 2)].iter().any(|&it| it != row[stage]);
             let handing = rows().zip(&layout.split.counts).filter(|(row, _)| hands_out(row));
-            let handed: f64 = handing.map(|(_, counts)| layout.handed_bytes(&work, counts)[0]).sum();
+            let sent =
+                |counts| layout.handed_bytes(&work, counts)[0] + layout.noted_bytes(stage, &work, counts)[0];
+            let handed: f64 = handing.map(|(_, counts)| sent(counts)).sum();
             handed + if is_spread { layout.crossing_bytes(&work) } else { 0.0 }
         });
         each.sum()

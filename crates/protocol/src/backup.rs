@@ -74,12 +74,12 @@ impl BackupInquiry {
 pub struct Restored {
     /// The backup's newest epoch. If that was damaged, the run went on from an older one.
     pub newest: Epoch,
-    /// The epochs that it had skipped or pruned.
+    /// The epochs that it had skipped or pruned, and older ones that were damaged.
     gaps: Vec<Range<Epoch>>,
 }
 
 impl Restored {
-    /// Of a backup that has reached `newest`. It or the run's folder `had` a copy of these epochs, good or not.
+    /// Of a backup that has reached `newest`. It or the run's folder `had` a copy of these epochs that is not given up.
     pub fn new(newest: Epoch, had: &BTreeSet<Epoch>) -> Self {
         let gaps = had.iter().zip(had.iter().skip(1)).map(|(one, &next)| one + 1..next);
         Self { newest, gaps: gaps.filter(|gap| !gap.is_empty() && gap.end <= newest).collect() }

@@ -2,17 +2,20 @@
 
 use anyhow::{Context, Result};
 use stratum_archive::Place;
-use stratum_archive::backup::{Backup, Keeper, Outdated, Progress, Writer, shows_outdated};
-use stratum_base::timeouts::PROMPT;
+use stratum_archive::backup::{
+    Backup, Keeper, Outdated, Progress, Writer, check_is_not_shared, shows_outdated,
+};
+use stratum_base::timeouts::{PROMPT, STORE_SCAN};
 use stratum_base::{BadInput, bad_input, is_url};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::identity::{Filling, RunId};
 use stratum_cluster::locks::is_requeued;
 use stratum_cluster::process::within;
-use stratum_cluster::run_folder::{BACKUP, KEPT, RunFolder};
+use stratum_cluster::run_folder::{BACKUP, CREDENTIALS, KEPT, RunFolder};
+use stratum_cluster::verdicts::Recomputed;
 use stratum_graph::{Dataset, Inaccessible};
 use stratum_job::{Job, Launcher};
-use stratum_protocol::Epoch;
+use stratum_protocol::{Epoch, Record};
 
 use crate::User;
 use crate::names::Names;
@@ -31,6 +34,7 @@ pub fn check(folder: &RunFolder, job: &Job) -> Result<()> {
         backup.require_open_to(folder)?;
         if crate::sbatch::was_submitted() { Ok(()) } else { backup.require_same_site(folder) }
     })?;
+    job.training.backup.iter().try_for_each(|location| check_is_not_shared(folder, location))?;
     // Machines that may have gone on since are held to the backup by themselves.
     if let (Some(location), Some(earlier)) = (&job.training.backup, folder.subject()?)
         && !folder.may_be_training(&earlier.job)?
@@ -58,7 +62,9 @@ pub fn may_be_a_copy(folder: &RunFolder, job: &Job) -> Result<bool> {
 }
 
 fn is_in_use(folder: &RunFolder, job: &Job) -> Result<bool> {
+    // A copy may have been made while its original trained.
     Ok((folder.may_be_training(job)? || is_requeued())
+        && folder.path(CREDENTIALS).try_exists()?
         && folder.subject()?.is_some_and(|it| it.job.training.backup == job.training.backup))
 }
 
@@ -173,6 +179,13 @@ pub fn is_kept_from_elsewhere(folder: &RunFolder, job: &Job) -> bool {
     within(PROMPT, look).flatten().unwrap_or(false)
 }
 
+/// Brings a new `verdict` on the epoch of `record` to a backup that its keeper will leave alone, as that of another host.
+pub fn send_verdict(folder: &RunFolder, job: &Job, verdict: Recomputed, record: Record) -> Result<()> {
+    let (Some(location), folder) = (job.training.backup.clone(), folder.clone()) else { return Ok(()) };
+    within(STORE_SCAN, move || Backup::open(&location)?.take_verdict(&folder, verdict, &record))
+        .context("it does not answer")?
+}
+
 /// Keeps the backup of a run that this command follows.
 pub struct Backups {
     keeper: Keeper,
@@ -211,7 +224,9 @@ impl Backups {
 
     /// Brings the backup up to the run's end, with its marks on wrong epochs, unless it fails or falls silent.
     pub fn finish(self, user: &User, meanwhile: impl Fn()) {
-        if let Progress { location, epoch, error: Some(error) } = self.keeper.finish(meanwhile) {
+        if let Progress { location, epoch, error: Some(error) } =
+            self.keeper.finish(meanwhile, || user.has_interrupted())
+        {
             let has = epoch.map_or(String::new(), |epoch| format!("has epoch {epoch}, and "));
             user.warn(format_args!(
                 "the backup at {location} {has}was not completed: {error}. `stratum train` tries again"

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use stratum_archive::{Holder, records_from};
 use stratum_base::timeouts::{RECONNECT, REPLACE_AFTER, SILENCE};
 use stratum_base::{Rack, Refused};
 use stratum_cluster::assignment::{Assignment, Subject};
@@ -172,8 +173,17 @@ impl Session<'_> {
             self.linger(REPLACE_AFTER, |it| it.statuses.len() >= count || it.user.has_interrupted())?;
         }
         let Some(theirs) = self.ask_for_assignment(count)? else { return Ok(()) };
-        let recorded = self.statuses.values().map(|it| it.heartbeat.stored.known.saturating_sub(1));
-        self.folder.check_is_not_overtaken(&theirs, || recorded.max().unwrap_or(0))
+        if !self.folder.is_elsewhere_than(&theirs) {
+            return Ok(());
+        }
+        let known = self.statuses.values().map(|it| it.heartbeat.stored.known).max().unwrap_or(0);
+        let ahead = self.statuses.iter().filter(|(_, it)| it.heartbeat.stored.known == known).take(3);
+        let agent = |(name, _)| Some(Holder::Agent(self.client.to(name), self.address_of(name).ok()?));
+        let (folder, ahead) = (self.folder.clone(), Vec::from_iter(ahead.filter_map(agent)));
+        self.meanwhile(move || {
+            let record = |epoch| records_from(&ahead, epoch)?.into_iter().find(|it| it.epoch == epoch);
+            folder.check_is_not_overtaken(&theirs, || known.saturating_sub(1), record)
+        })
     }
 
     /// The newest assignment that the machines have, of which there should be `count`.

@@ -16,6 +16,7 @@ use stratum_base::timeouts::{RECONNECT, REPLACE_AFTER};
 use stratum_base::{BadInput, Refused, bad_input};
 use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Assignment, Subject};
+use stratum_cluster::process::background;
 use stratum_cluster::run_folder::SLURM;
 use stratum_cluster::verdicts::Recomputed;
 use stratum_cluster::{disk, events};
@@ -24,7 +25,7 @@ use stratum_model::shard::Snapshot;
 use stratum_node::control::Task;
 use stratum_protocol::{Epoch, Goal, Machine, Record, listed};
 
-use crate::backup::Backups;
+use crate::backup::{Backups, send_verdict};
 use crate::checks::{Agenda, Checks};
 use crate::counting::{ClusterGraph, need_to_plan};
 use crate::machines::plan;
@@ -97,8 +98,17 @@ pub fn recompute(
         session.folder.write(&verdict_file, &verdict)?;
     }
     if is_news {
-        session.backups = Backups::start(&session.folder, &session.assignment().subject.job)?;
+        let (folder, job) = (session.folder.clone(), session.assignment().subject.job.clone());
+        session.backups = Backups::start_as(&folder, &job, true)?;
         session.complete_backup()?;
+        // Ctrl-C must not keep a mark from the backup.
+        let sending = background("backup", move || send_verdict(&folder, &job, verdict, record));
+        while !sending.is_finished() {
+            session.pump()?;
+        }
+        if let Err(error) = sending.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)) {
+            user.warn(format_args!("the backup may lack this verdict: {error:#}"));
+        }
     }
     session.try_to_give_back_machines();
     Ok(verdict)

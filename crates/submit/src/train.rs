@@ -188,7 +188,8 @@ fn train_under(
     if !folder.may_be_training(job)?
         && let Err(wrong) = state.verdicts(earlier.as_ref()).require_trusted(Epoch::MAX)
     {
-        Backups::start(&folder, job)?.into_iter().for_each(|it| it.finish(user, || watchdog.feed()));
+        let backups = Backups::start_as(&folder, job, may_be_a_copy)?;
+        backups.into_iter().for_each(|it| it.finish(user, || watchdog.feed()));
         return Err(wrong.into());
     }
     recovery.redo_lost &= recovery.redo_up_to.is_none_or(|epoch| log.state().told.epoch <= epoch);

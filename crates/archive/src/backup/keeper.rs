@@ -52,6 +52,7 @@ pub(super) struct Shared {
     /// The most bytes that the next step may be waiting for.
     step_bytes: AtomicU64,
     is_fetching: AtomicBool,
+    is_hurried: AtomicBool,
     is_dropped: AtomicBool,
 }
 
@@ -59,6 +60,10 @@ impl Shared {
     pub fn step(&self) -> io::Result<()> {
         self.steps.fetch_add(1, Relaxed);
         if self.is_dropped.load(Relaxed) { Err(ErrorKind::ConnectionAborted.into()) } else { Ok(()) }
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.is_hurried.load(Relaxed)
     }
 
     pub fn update(&self, change: impl FnOnce(&mut Progress)) {
@@ -105,10 +110,17 @@ impl Keeper {
         tell: impl Fn(&Progress) + Send + Sync + 'static,
     ) -> Self {
         let progress = Progress { location: location.clone(), ..Progress::default() }.into();
-        let ((steps, step_bytes, is_fetching, is_dropped), (wake, woken)) =
+        let ((steps, step_bytes, is_fetching, is_hurried, is_dropped), (wake, woken)) =
             (Default::default(), mpsc::channel());
-        let shared =
-            Arc::new(Shared { progress, tell: Box::new(tell), steps, step_bytes, is_fetching, is_dropped });
+        let shared = Arc::new(Shared {
+            progress,
+            tell: Box::new(tell),
+            steps,
+            step_bytes,
+            is_fetching,
+            is_hurried,
+            is_dropped,
+        });
         let theirs = shared.clone();
         let thread = std::thread::spawn(move || {
             keep(Rounds::new(place, writer, location, scratch, &theirs), &theirs, &woken)
@@ -129,10 +141,13 @@ impl Keeper {
     }
 
     /// Waits for one more round, for as long as the backup keeps answering.
-    pub fn finish(mut self, meanwhile: impl Fn()) -> Progress {
+    ///
+    /// Once the user `is_in_a_hurry`, it still copies all that a finished run's backup lacks, but checks no more older epochs.
+    pub fn finish(mut self, meanwhile: impl Fn(), is_in_a_hurry: impl Fn() -> bool) -> Progress {
         self.wake = None;
         let mut moved = (0, Instant::now());
         while !self.thread.is_finished() {
+            self.shared.is_hurried.store(is_in_a_hurry(), Relaxed);
             std::thread::sleep(POLL);
             meanwhile();
             let patience =

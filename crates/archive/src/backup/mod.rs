@@ -43,7 +43,7 @@ pub use self::health::BackupLag;
 pub(crate) use self::health::lag;
 pub use self::keeper::{Keeper, Progress, Writer};
 use self::owner::Owner;
-pub use self::owner::{check_place, find_folder, is_backup};
+pub use self::owner::{check_is_not_shared, check_place, find_folder, is_backup};
 pub use self::witness::{Outdated, is_of_a_twin, newest_of, records_in, shows_outdated};
 
 const RUN: &str = "run";
@@ -225,6 +225,17 @@ impl Backup {
         self.copies.remove(&id);
         self.listed.remove(&id);
         self.files.store.remove(&self.copy_path(id))
+    }
+
+    /// Leaves the copies of an epoch as if they had never been finished. What is left of their shards may be all there is.
+    fn withdraw(&mut self, epoch: Epoch) -> Result<()> {
+        for id in self.ids_of(epoch) {
+            self.copies.remove(&id);
+            if self.listed.insert(id, false) == Some(true) {
+                self.files.store.remove_file(&self.manifest_path(id))?;
+            }
+        }
+        Ok(())
     }
 
     /// Reads an epoch through, with its manifest.

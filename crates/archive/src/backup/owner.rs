@@ -13,10 +13,12 @@ use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk;
 use stratum_cluster::identity::RunId;
 use stratum_cluster::process::{host_name, within};
-use stratum_cluster::run_folder::{BACKUP, RunFolder};
+use stratum_cluster::run_folder::{BACKUP, CREDENTIALS, RunFolder};
+use stratum_cluster::verdicts::Recomputed;
 use stratum_job::Job;
-use stratum_protocol::REDO;
 use stratum_protocol::store::Reading;
+use stratum_protocol::{REDO, Record};
+use stratum_wire::Credentials;
 
 use super::files::{Files, Twins};
 use super::{Backup, Description, EPOCHS, Progress, RUN};
@@ -121,6 +123,37 @@ pub fn check_place(job: &Job) -> Result<()> {
     Ok(private::check_owner(location.as_ref())?)
 }
 
+/// Refuses a copy of a folder that is still there, and has the same backup. It does not take the backup to tell, which
+/// may be slow to answer, and the copy's machines would pass for the original's.
+pub fn check_is_not_shared(folder: &RunFolder, location: &str) -> Result<()> {
+    let (Some(earlier), Some(id)) = (folder.subject()?, folder.run_id()?) else { return Ok(()) };
+    let original = RunFolder(earlier.job.run);
+    let is_shared = !folder.is_at(&original.0)
+        && matches!(original.run_id(), Ok(Some(theirs)) if theirs.writer == id.writer)
+        && has_backup_at(&original, location);
+    if is_shared { refuse_copy(folder, &original.0, location) } else { Ok(()) }
+}
+
+fn refuse_copy(folder: &RunFolder, original: &Path, location: &str) -> Result<()> {
+    bad_input!(
+        "{} is a copy of the run in {}, and {location} is the backup of that one; give the copy another `backup`, or \
+         add `{REDO}` to take this one over",
+        folder.0.display(),
+        original.display()
+    )
+}
+
+fn has_backup_at(folder: &RunFolder, location: &str) -> bool {
+    let named = folder.subject().ok().flatten().and_then(|it| it.job.training.backup);
+    named.is_some_and(|it| resolved(it.as_ref()) == resolved(location.as_ref()))
+}
+
+/// Whether `folder` may be following the machines that the `other` has had. With other credentials it has its own.
+fn may_follow(folder: &RunFolder, subject: &Subject, other: &Path) -> Result<bool> {
+    let keys = |of: &Path| Credentials::load(&of.join(CREDENTIALS)).ok().map(|it| it.id());
+    Ok(folder.may_be_training(&subject.job)? && keys(&folder.0) == keys(other))
+}
+
 /// Where `path` leads, or will once its folders are made.
 fn resolved(path: &Path) -> PathBuf {
     path.components().fold(PathBuf::new(), |mut so_far, step| {
@@ -196,6 +229,23 @@ impl Backup {
         Ok(())
     }
 
+    /// If `folder` must leave it to one on another host, gives it only that folder's `verdict` on the epoch of `record`.
+    ///
+    /// The run may have moved from there. And a verdict is true of those weights, whichever folder has them.
+    pub fn take_verdict(&self, folder: &RunFolder, verdict: Recomputed, record: &Record) -> Result<()> {
+        let is_its_run = folder.run_id()?.is_some_and(|id| self.run() == Some(&id.run));
+        let is_alike = |it: &Record| (it.epoch, &it.weights_sha256) == (record.epoch, &record.weights_sha256);
+        if is_its_run
+            && self.unseen_home(folder).is_some()
+            && self.records_from(record.epoch)?.iter().any(is_alike)
+        {
+            let mut description = self.description()?;
+            description.assignment.verdicts.record(verdict);
+            self.files.ensure(&self.twins(RUN), &description)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn is_of_earlier_release(&self) -> bool {
         self.index.is_none() && self.owner.as_ref().is_some_and(|it| it.home.is_none())
     }
@@ -245,13 +295,9 @@ impl Backup {
                 )
             }
             (_, Some(subject), Some(theirs))
-                if self.is_in_use_at(theirs, owner) && !folder.may_be_training(&subject.job)? =>
+                if self.is_in_use_at(theirs, owner) && !may_follow(folder, subject, theirs)? =>
             {
-                bad_input!(
-                    "{ours} is a copy of the run in {}, and {location} is the backup of that one; give the copy \
-                     another `backup`, or add `{REDO}` to take this one over",
-                    theirs.display()
-                )
+                refuse_copy(folder, theirs, location)
             }
             _ => Ok(()),
         }
@@ -271,9 +317,8 @@ impl Backup {
 
     /// Whether the folder `home` still holds the run that writes here. It does not after a move.
     fn is_in_use_at(&self, home: &Path, owner: &Owner) -> bool {
-        let (folder, place) = (RunFolder(home.into()), |location: &str| resolved(location.as_ref()));
-        let named = folder.subject().ok().flatten().and_then(|it| it.job.training.backup);
-        named.is_some_and(|it| place(&it) == place(self.location()))
+        let folder = RunFolder(home.into());
+        has_backup_at(&folder, self.location())
             && (owner.home.is_none() || matches!(folder.run_id(), Ok(Some(id)) if id.writer == owner.writer))
     }
 

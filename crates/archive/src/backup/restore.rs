@@ -1,5 +1,7 @@
 //! Filling a run's folder from its backup. It is then as if the run had been stopped and collected at that epoch.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use stratum_base::{Corrupt, warn};
 use stratum_cluster::assignment::Assignment;
@@ -27,7 +29,7 @@ impl Backup {
             folder.write_durably(JOB, &assignment.subject.job)?;
         }
         let store = store_at(folder.path(KEPT));
-        let newest = self.copy_into(&store, &is_wanted)?;
+        let (newest, damaged) = self.copy_into(&store, &is_wanted)?;
         let needed = assignment.subject.needs_beside(&self.copy_of(newest)?.1.record);
         for epoch in needed.into_iter().filter(|&it| is_wanted(it) && store.manifest(it).is_err()) {
             let which = if epoch == 0 { "first" } else { "best" };
@@ -52,11 +54,17 @@ impl Backup {
                 Filing { assignment: Assignment { spec, etcd: None, ..assignment }, state }
             }
         };
-        let mut had = &self.epochs() | &[0].into();
+        // Later epochs are trained again.
+        let mut had = self.epochs();
+        had.retain(|epoch| *epoch > newest || !damaged.contains(epoch));
+        had.insert(0);
         had.extend(folder.stores().iter().flat_map(|(_, path)| store_at(path).list().unwrap_or_default()));
         let commit_log = store.survey(0).commit_log;
-        let is_skipped =
-            |epoch: &Epoch| !had.contains(epoch) && commit_log.latest().is_some_and(|it| it.keeps(*epoch));
+        let is_skipped = |epoch: &Epoch| {
+            !had.contains(epoch)
+                && !damaged.contains(epoch)
+                && commit_log.latest().is_some_and(|it| it.keeps(*epoch))
+        };
         let skipped = Vec::from_iter(commit_log.since(0).iter().map(|it| it.epoch).filter(is_skipped));
         if !skipped.is_empty() && filing.assignment.subject.id.is_some() {
             warn(format_args!("the backup never had these kept epochs: {}", listed(skipped)));
@@ -91,9 +99,14 @@ impl Backup {
         Corrupt(format!("the backup at {} has no good copy", self.location()))
     }
 
-    fn copy_into(&self, store: &Store<Folder>, is_wanted: impl Fn(Epoch) -> bool) -> Result<Epoch> {
+    /// Returns the newest epoch that it has copied, and those that are damaged.
+    fn copy_into(
+        &self,
+        store: &Store<Folder>,
+        is_wanted: impl Fn(Epoch) -> bool,
+    ) -> Result<(Epoch, BTreeSet<Epoch>)> {
         let place = Place { run: self.location().into(), join: None };
-        let (archive, mut newest) = (Archive::open(&place)?, None);
+        let (archive, mut newest, mut damaged) = (Archive::open(&place)?, None, BTreeSet::new());
         disk::create_private(&store.0.root)?;
         for epoch in self.epochs().into_iter().rev().filter(|&epoch| is_wanted(epoch)) {
             let Err(error) = fetch(&place, &archive, epoch, store) else {
@@ -102,6 +115,7 @@ impl Backup {
             };
             if !self.has_good_copy(epoch)? || error.is::<Corrupt>() {
                 warn(format_args!("the backup's copy of epoch {epoch} is damaged"));
+                damaged.insert(epoch);
             } else if self.is_of_the_run(epoch)? {
                 return Err(error);
             }
@@ -110,6 +124,6 @@ impl Backup {
         let next = store.mend_records(&[])?.next_epoch();
         self.walk_records(next, newest, |page| store.record(page))?;
         ensure!(store.records_from(newest).is_ok(), "the backup has lost the record of epoch {newest}");
-        Ok(newest)
+        Ok((newest, damaged))
     }
 }

@@ -193,12 +193,14 @@ impl Round<'_, '_> {
         let (began, mut is_done) = (Instant::now(), newest.epoch >= saved);
         let mut kept = Vec::from_iter(&self.backup.epochs() - &self.review(&newest).surplus);
         kept.sort_by_key(|epoch| self.all.checks.contains_key(epoch));
-        for &epoch in kept.iter().take_while(|_| began.elapsed() < ROUND / 2) {
+        let (has_finished, shared) = (newest.ends(&training(&self.assignment.subject.job)), self.all.shared);
+        let is_called_off = || has_finished && shared.is_hurried();
+        for &epoch in kept.iter().take_while(|_| began.elapsed() < ROUND / 2 && !is_called_off()) {
             self.is_good(epoch);
         }
         // A run that is only stopped does not wait for the rest, which it reads while it trains on.
         let has_read_all = kept.iter().all(|epoch| self.all.checks.contains_key(epoch));
-        is_done &= has_read_all || !newest.ends(&training(&self.assignment.subject.job));
+        is_done &= has_read_all || !has_finished || is_called_off();
         let held = self.archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, PROMPT);
         let is_any_silent = held.len() < self.archive.holders.len();
         let may_be_held = |epoch: &Epoch| is_any_silent || held.values().any(|it| it.contains(epoch));
@@ -405,14 +407,22 @@ impl Round<'_, '_> {
         self.backup.refresh()?;
         self.all.require_ours(self.backup)?;
         let (mut surplus, claimed) = (self.review(newest).surplus, self.backup.epochs());
+        let is_bad = |epoch: &Epoch| self.all.checks.get(epoch).is_some_and(|it| it.is_good == Some(false));
         let is_worthless = |epoch: &Epoch| {
-            let is_bad = self.all.checks.get(epoch).is_some_and(|it| it.is_good == Some(false));
             let is_skipped = self.all.recorded.covering(*epoch).is_some_and(|it| it.epoch != *epoch);
-            (is_bad || !claimed.contains(epoch)) && (is_skipped || !newest.keeps(*epoch))
+            (is_bad(epoch) || !claimed.contains(epoch)) && (is_skipped || !newest.keeps(*epoch))
         };
         let listed = self.backup.listed.keys().map(|id| id.0);
         surplus.extend(listed.chain(claimed.iter().copied()).filter(is_worthless));
+        let restored = self.assignment.subject.restored.as_ref();
+        let is_given_up = |&epoch: &Epoch| {
+            restored.is_some_and(|it| it.has_given_up(epoch))
+                && newest.keeping().bests().all(|best| best != epoch)
+        };
+        let given_up = BTreeSet::from_iter(claimed.iter().copied().filter(is_bad).filter(is_given_up));
+        let claimed = &claimed - &given_up;
         self.backup.files.ensure(&self.backup.twins(INDEX), &(&claimed - &surplus))?;
+        given_up.into_iter().try_for_each(|epoch| self.backup.withdraw(epoch))?;
         for id in Vec::from_iter(surplus.iter().flat_map(|&epoch| self.backup.ids_of(epoch))) {
             self.backup.remove(id)?;
             self.all.shared.step()?;

@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use anyhow::{Result, ensure};
 use stratum_base::timeouts::PROMPT;
 use stratum_cluster::assignment::Subject;
-use stratum_cluster::disk::store_at;
+use stratum_cluster::disk::{last_recorded, store_at};
 use stratum_cluster::process::within;
 use stratum_cluster::run_folder::RunFolder;
 use stratum_cluster::verdicts::Verdicts;
@@ -16,7 +16,6 @@ use stratum_job::Job;
 use stratum_protocol::{Epoch, REDO, Record};
 
 use super::{Backup, Description, Owner, RUN};
-use crate::last_recorded;
 
 /// The newest epoch that `writer` has put into the backup at `location`, unless the run of `subject` has gone back
 /// from there with the user's leave. It reads only a few small files.
@@ -89,17 +88,18 @@ pub fn shows_outdated(location: &str, folder: &RunFolder) -> Option<Outdated> {
 ///
 /// A folder that has attached to the machines of `job` is no such twin, but has gone on with the same run.
 pub fn is_of_a_twin(location: &str, folder: &RunFolder, job: &Job) -> bool {
-    let (location, ours, job) = (location.to_owned(), folder.0.clone(), job.clone());
+    let (location, ours, job) = (location.to_owned(), folder.clone(), job.clone());
     let twin = move || {
         let mut backup = Backup::unlisted(&location).ok()?;
         backup.owner = Owner::read(&backup.files).ok()?;
         let described = backup.files.get_either::<Description>(&backup.twins(RUN)).if_good().ok()??;
         let theirs = RunFolder(described.assignment.subject.job.run);
-        // One folder may be mounted in two places.
-        let [one, other, own] = [&ours, &theirs.0, &job.run].map(|it| it.metadata().ok().map(|it| it.ino()));
-        let may_be_a_copy =
-            own == other || !job.cluster.launcher.outlives_the_command() || backup.is_of_earlier_release();
-        Some(one != other && theirs.is_a_run() && may_be_a_copy)
+        // Only a file that is put into a folder tells it from its snapshot, and neither of these need be ours.
+        let [original, other] = [&job.run, &theirs.0].map(|it| it.metadata().ok().map(|it| it.ino()));
+        let may_be_a_copy = (original == other && !ours.is_at(&job.run))
+            || !job.cluster.launcher.outlives_the_command()
+            || backup.is_of_earlier_release();
+        Some(may_be_a_copy && theirs.is_a_run() && !ours.is_at(&theirs.0))
     };
     within(PROMPT, twin).flatten().unwrap_or(false)
 }

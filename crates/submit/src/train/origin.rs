@@ -1,6 +1,5 @@
 //! Which run a job is of: the one in its folder, a new one, or one that goes on `--from` another.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -54,17 +53,7 @@ pub fn check_is_no_copy(folder: &RunFolder, earlier: &Job, job: &Job) -> Result<
 pub fn is_copy(folder: &RunFolder, earlier: &Job) -> bool {
     let original = RunFolder(earlier.run.clone());
     let keys = |of: &RunFolder| Credentials::load(&of.path(CREDENTIALS)).ok().map(|it| it.id());
-    keys(folder).is_some_and(|ours| Some(ours) == keys(&original)) && !is_one_folder(&folder.0, &original.0)
-}
-
-/// One folder that is mounted twice may have two devices and one inode. So has a snapshot, but it sees no new file.
-fn is_one_folder(ours: &Path, theirs: &Path) -> bool {
-    let (Ok(one), Ok(other)) = (ours.metadata(), theirs.metadata()) else { return false };
-    let sees_a_probe = || {
-        let Ok(probe) = tempfile::NamedTempFile::with_prefix_in(".probe-", ours) else { return true };
-        probe.path().file_name().is_some_and(|name| theirs.join(name).exists())
-    };
-    one.ino() == other.ino() && (one.dev() == other.dev() || sees_a_probe())
+    keys(folder).is_some_and(|ours| Some(ours) == keys(&original)) && !folder.is_at(&original.0)
 }
 
 /// The `old` run, unless `subject` cannot go on from its latest or its `epoch` with this `dataset`.

@@ -224,3 +224,14 @@ def test_a_backup_with_only_older_inherited_epochs_does_not_pass_for_usable(lab:
     assert "cannot be restored" in lab.stratum("verify", backup, code=1).stderr
     third = successor(lab, job, training={"backup": None})
     assert f"after epoch {best}" in lab.stratum("train", third, "--from", backup).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has each record twice")
+def test_it_grows_by_at_most_a_kilobyte_an_epoch(lab: Lab) -> None:
+    job = job_with(lab, backup := lab.fresh("backup")).update(model={"num_layers": 8})
+    sizes = []
+    for epochs in (10, 60):
+        lab.train(job.update(training={"epochs": epochs}))
+        sizes.append(sum(page.stat().st_size for page in backup.glob("*/records/*")))
+    if sizes[1] - sizes[0] > 50 * 1024:
+        pytest.fail(f"its records have grown from {sizes[0]} bytes to {sizes[1]}")

@@ -11,10 +11,12 @@ import time
 import pytest
 
 import graphs
+from faults import status
 from harness import PATIENCE_SECONDS, Lab, grid, wait_until
 from test_backup import URL, epochs_in, job_with
 from test_from import successor
 from test_import_buckets import proxy  # noqa: F401
+from test_recompute import forge
 from test_supply import bucket  # noqa: F401
 
 
@@ -110,3 +112,58 @@ def test_one_ctrl_c_ends_the_reading_of_a_complete_backup(lab: Lab, proxy) -> No
     train.send_signal(signal.SIGINT)
     train.finish(None)
     assert len(read) < len(epochs_in(proxy.folder / "backups/one"))
+
+
+def test_a_backup_that_has_yet_to_get_older_epochs_does_not_pass(lab: Lab, proxy) -> None:  # noqa: F811
+    lab.train(
+        job := job_with(lab, URL, keep_epochs="all", eval_every=0).update(training={"backup": None})
+    )
+    is_held_up, goes_on = threading.Event(), threading.Event()
+
+    def rule(request) -> tuple[int, str] | None:
+        if request.command != "GET" and "000003-" in request.path and not goes_on.is_set():
+            is_held_up.set()
+            goes_on.wait(PATIENCE_SECONDS)
+            return 403, "AccessDenied"
+        return None
+
+    proxy.rule = rule
+    train = lab.start("train", job.update(training={"backup": URL}))
+    train.wait_for("epoch 3 to be sent", is_held_up.is_set)
+    train.kill()
+    train.wait()
+    goes_on.set()
+    assert "is not complete" in lab.stratum("verify", URL, "--backup", code=1).stderr
+    wait_until("the lag", lambda: "not complete" in str(status(lab, job.run)["backup"]["error"]))
+    lab.train(job)
+    lab.stratum("verify", URL, "--backup")
+
+
+def test_a_keeper_stops_at_a_mark_that_was_not_heard_of_in_time(lab: Lab, proxy) -> None:  # noqa: F811
+    lab.train(job := job_with(lab, URL, keep_epochs=2))
+    forge(job, lr=0.0100001)
+    image = shutil.copytree(job.run, lab.fresh("image"))
+    lab.stratum("verify", job.run, "--recompute", 6, code=1)
+    shutil.rmtree(job.run)
+    image.rename(job.run)
+    before, goes_on = epochs_in(proxy.folder / "backups/one"), threading.Event()
+    proxy.rule = lambda _: goes_on.wait(PATIENCE_SECONDS) and None
+    train = lab.start("train", job.update(training={"epochs": 9}))
+    train.wait_for("an epoch", lambda: job.run.latest_epoch() > 6)
+    goes_on.set()
+    assert "a mark that the run's folder lacks" in train.finish()
+    assert epochs_in(proxy.folder / "backups/one") == before
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the signal ends it at once")
+def test_an_export_that_is_interrupted_leaves_nothing(lab: Lab, proxy) -> None:  # noqa: F811
+    lab.train(job_with(lab, URL))
+    goes_on = threading.Event()
+    proxy.rule = lambda it: goes_on.wait(PATIENCE_SECONDS) and None if "stage-" in it.path else None
+    export = lab.spawn(lab.binary, "export", URL, "weights", "--backup", "--epoch=6")
+    export.wait_for("its draft", lambda: any(lab.folder.glob(".weights-*")))
+    export.send_signal(signal.SIGINT)
+    export.wait()
+    goes_on.set()
+    if any(lab.folder.glob(".weights-*")):
+        pytest.fail("its hidden folder is still there")

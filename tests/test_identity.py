@@ -73,6 +73,28 @@ def test_so_does_a_snapshot_that_has_its_inode(lab: Lab) -> None:
     assert "is a copy of the run" in lab.run(*apart, lab.binary, copy, code=2).stderr
 
 
+@pytest.mark.parametrize("machines", [2, 3])
+def test_a_run_that_is_copied_onto_a_longer_one_is_refused(lab: Lab, machines: int) -> None:
+    dataset, tables = lab.dataset(graphs.messy()), grid(machines, 1, machines=machines)
+    old = lab.job(dataset, training={"epochs": 12}, optimizer={"lr": 0.001}, **tables)
+    new = lab.job(dataset, **grid(2, 1))
+    mixed = successor(lab, new, 14)
+    for job in (old, new):
+        shutil.copytree(lab.train(job), mixed.run, dirs_exist_ok=True)
+    for command, *rest in (["status"], ["export", "out"], ["verify"], ["predict", "out.npy"]):
+        assert "of another job" in lab.stratum(command, mixed.run, *rest, code=2).stderr
+    assert "of another job" in lab.stratum("train", mixed, code=2).stderr
+
+
+def test_a_copy_of_hard_links_trains_apart_from_its_original(lab: Lab) -> None:
+    lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    shutil.copytree(job.run, (copy := successor(lab, job, 12)).run, copy_function=os.link)
+    lab.train(copy)
+    for run, epoch in ((job.run, 6), (copy.run, 12)):
+        assert status(lab, run)["epoch"] == run.latest_epoch() == epoch
+        lab.stratum("verify", run)
+
+
 def test_a_strangers_backup_and_folder_choose_no_place(lab: Lab) -> None:
     job, backup = trained(lab)
     forge(job, lr=0.0100001)

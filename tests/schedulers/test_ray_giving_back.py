@@ -11,7 +11,10 @@ import pytest
 
 from faults import Underway, status
 from harness import wait_until
-from schedulers.copies import check_a_copy_keeps_its_epochs, check_a_copy_that_is_as_far_keeps_its_epochs
+from schedulers.copies import (
+    check_a_copy_keeps_its_epochs,
+    check_a_copy_that_is_as_far_keeps_its_epochs,
+)
 from schedulers.ray_site import HEAD, WORKERS
 from schedulers.test_slurm_batch_host import words_of
 from test_from import successor

@@ -14,7 +14,10 @@ import graphs
 from audit.machines import send
 from faults import Underway
 from harness import grid, rewrite
-from schedulers.copies import check_a_copy_keeps_its_epochs, check_a_copy_that_is_as_far_keeps_its_epochs
+from schedulers.copies import (
+    check_a_copy_keeps_its_epochs,
+    check_a_copy_that_is_as_far_keeps_its_epochs,
+)
 from schedulers.slurm_site import SlurmSite
 from schedulers.test_slurm_batch_host import words_of
 

@@ -226,6 +226,11 @@ impl Archive {
             archive.judge();
         }
         archive.read_own_stores();
+        if let Some(it) =
+            archive.assignment.as_ref().filter(|_| archive.saved.epoch() > archive.log.told.epoch)
+        {
+            archive.folder.check_is_one_run(&archive.log, &it.subject)?;
+        }
         archive.saved =
             Saved::new(archive.saved.epoch(), archive.saved.is_latest() && !archive.rests_on_hearsay());
         Ok(archive)

@@ -10,6 +10,7 @@ use stratum_cluster::assignment::Subject;
 use stratum_cluster::net::Query;
 use stratum_cluster::run_folder::JOB;
 use stratum_job::{Job, Launcher};
+use stratum_protocol::saved::Saved;
 use stratum_protocol::store::{Contents, LocalState};
 use stratum_protocol::{Epoch, Machine, Pieces, Record, Source, listed};
 
@@ -81,7 +82,18 @@ fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>
     let silent = Vec::from_iter(unread.chain(&archive.silent).cloned());
     let (promise, saved) = (Promise::of(archive), archive.saved.epoch());
     let latest = commit_log.latest().map(|latest| latest.clone().checked_up_to(archive.state.cleared()));
-    let keeps = |epoch| latest.as_ref().is_none_or(|latest| latest.keeps(epoch));
+    let latest_keeps = |epoch| latest.as_ref().is_none_or(|latest| latest.keeps(epoch));
+    // An epoch that is committed may not be saved yet, and until then nothing is removed for it.
+    let is_ahead = latest.as_ref().is_some_and(|it| it.epoch > saved);
+    let later = is_ahead.then(|| Archive::open_until(place, |_| true)).transpose()?;
+    let saved_by_now = later.as_ref().map_or(saved, |it| it.saved.epoch().max(saved));
+    let stands_still = later.is_some_and(|it| {
+        it.saved == Saved::Exactly(saved) && it.answers.heartbeats.values().all(|it| it.saved <= Some(saved))
+    });
+    let standing =
+        commit_log.get(saved).filter(|_| stands_still).map(|it| it.clone().checked_up_to(Epoch::MAX));
+    let keeps =
+        |epoch| latest_keeps(epoch) || standing.as_ref().is_some_and(|it| epoch < saved && it.keeps(epoch));
     let examined = commit_log
         .since(0)
         .iter()
@@ -95,9 +107,6 @@ fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>
         good.is_empty() && bad.is_empty() && (is_a_gap || never_had.contains(epoch))
     };
     let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch) && !is_given_up(it);
-    // An epoch that is committed may not be saved yet.
-    let saved_by_now =
-        if keeps(saved) { saved } else { Archive::open_until(place, |_| true)?.saved.epoch().max(saved) };
     let stands_in = |it: &Finding| {
         (saved..=saved_by_now).contains(&it.epoch) && !keeps(saved) && promise.lacking(it) == 0
     };
@@ -267,8 +276,39 @@ fn a_later_epoch_stands_in_only_once_it_is_saved() -> Result<()> {
         anyhow::Ok(Place { run, join: None })
     };
     let (unpublished, published) = (run_at(2)?, run_at(3)?);
-    let archive = Archive { saved: stratum_protocol::saved::Saved::Exactly(2), ..Archive::open(&published)? };
+    let archive = Archive { saved: Saved::Exactly(2), ..Archive::open(&published)? };
     let last_read = |place| read_through(place, &archive).map(|found| Some(found?.findings.last()?.epoch));
     assert_eq!((last_read(&unpublished)?, last_read(&published)?), (None, Some(3)));
+    Ok(())
+}
+
+#[test]
+fn an_epoch_that_is_only_committed_excuses_no_older_one() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let run_at = |last: Epoch| {
+        let run = scratch.path().join(last.to_string());
+        let first = Record::after(None, &Default::default(), "w".into(), Vec::new(), Default::default());
+        let best = |epoch| Some((if epoch == 2 { 1 } else { epoch }, 0.0));
+        let records = Vec::from_iter((0..=last).map(|epoch| Record {
+            epoch,
+            kept_from: epoch,
+            best: best(epoch),
+            ..first.clone()
+        }));
+        for machine in ["machines/a", "machines/b"] {
+            let store = stratum_cluster::disk::store_at(run.join(machine));
+            std::fs::create_dir_all(&store.0.root).and_then(|()| store.record(&records))?;
+            (0..=last).filter(|&it| it != 1).try_for_each(|epoch| store.keep_shard(epoch, b"shard", "w"))?;
+        }
+        std::fs::write(run.join(stratum_cluster::run_folder::EVENTS), "")?;
+        anyhow::Ok(Place { run, join: None })
+    };
+    let (unpublished, published) = (run_at(2)?, run_at(3)?);
+    let archive = Archive { saved: Saved::Exactly(2), ..Archive::open(&published)? };
+    let misses_the_best = |place| {
+        let found = read_through(place, &archive)?.context("it has read the latest")?;
+        anyhow::Ok(found.problems.iter().any(|it| it.starts_with("epoch 1 has 0")))
+    };
+    assert_eq!((misses_the_best(&unpublished)?, misses_the_best(&published)?), (true, false));
     Ok(())
 }

@@ -1,18 +1,20 @@
-//! Keeps a copy of a run's folder from the epochs that its original has gone on to, wherever that is by now.
+//! Keeps a copy of a run's folder apart from its original, and from an earlier run that it was copied onto.
 //!
-//! Both have the same credentials, and so the same stores on the machines. A folder that has only moved lacks nothing
-//! that those have, and an old image that is put back in the run's place must catch up with them.
+//! A copy has its original's credentials, and so the same stores on the machines. A folder that has only moved lacks
+//! nothing that those have, and an old image that is put back in the run's place must catch up with them.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use stratum_base::bad_input;
+use stratum_protocol::store::{LOG_FILE, Store};
 use stratum_protocol::{Epoch, Record};
 
-use crate::assignment::{ASSIGNMENT_FILE, Assignment};
-use crate::disk::{last_recorded, store_at};
-use crate::run_folder::{CREDENTIALS, RunFolder};
+use crate::assignment::{ASSIGNMENT_FILE, Assignment, Subject};
+use crate::disk::{Folder, last_recorded, replace_durably, store_at};
+use crate::events::LogState;
+use crate::run_folder::{CREDENTIALS, EVENTS, RunFolder};
 
 /// The record of `epoch`, or of the later one that has skipped it.
 fn record_in(store: &Path, epoch: Epoch) -> Option<Record> {
@@ -30,6 +32,45 @@ impl RunFolder {
             probe.path().file_name().is_some_and(|name| path.join(name).exists())
         };
         one.ino() == other.ino() && (one.dev() == other.dev() || sees_a_probe())
+    }
+
+    /// Gives it its own copy of each file that grows in place, if it shares that with another folder, as after `cp -al`.
+    pub(crate) fn unshare_logs(&self) -> Result<()> {
+        let commit_logs = self.stores().into_iter().map(|(_, store)| store.join(LOG_FILE));
+        let is_shared =
+            |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_file() && it.nlink() > 1);
+        commit_logs.chain([self.path(EVENTS)]).filter(is_shared).try_for_each(|path| {
+            replace_durably(&path, |draft| Ok(std::fs::copy(&path, draft).map(drop)?)).with_context(|| {
+                format!("{} is a hard link, and cannot be replaced by a copy", path.display())
+            })
+        })
+    }
+
+    /// Fails if another job's epochs lie beyond the end of the run's `log`. They would pass for its latest.
+    ///
+    /// A later build may call the same job otherwise, so that shows only while the run is at rest.
+    pub fn check_is_one_run(&self, log: &LogState, subject: &Subject) -> Result<()> {
+        let last = log.told.epoch;
+        if log.ending.is_none() || last <= subject.inherited_epoch() || self.follower().is_some() {
+            return Ok(());
+        }
+        let stores = Vec::from_iter(self.stores().into_iter().map(|(_, path)| store_at(path)));
+        let job_of = |store: &Store<Folder>, epoch| store.manifest(epoch).ok()?.job;
+        for store in &stores {
+            let epochs = store.epochs();
+            let later = epochs.range(last + 1..).rev().find(|&&it| store.label_of(it).is_some());
+            if let Some((epoch, job)) = later.and_then(|&it| Some((it, job_of(store, it)?)))
+                && stores.iter().filter_map(|it| job_of(it, last)).any(|own| own != job)
+            {
+                bad_input!(
+                    "the run in {} ends at epoch {last}, and {} has an epoch {epoch} of another job, as if one run had \
+                     been copied onto another. Copy the run again, into an empty folder",
+                    self.0.display(),
+                    store.0.root.display()
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Whether `assignment` was issued from a folder in another place.

@@ -52,9 +52,10 @@ impl RunFolder {
                 Ok(()) if links(file.metadata()) != links(fs::metadata(self.path(LOCK))) => {
                     bail!("another `stratum` command has just given up {}; try again", self.0.display())
                 }
-                outcome => return Ok(outcome.map(|()| file)?),
+                outcome => break outcome?,
             }
         }
+        self.unshare_logs().map(|()| file)
     }
 
     /// Like [`Self::lock`], for a command that trains. A second lock says so, and how long the log was by then.

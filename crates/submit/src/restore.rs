@@ -22,10 +22,11 @@ use stratum_cluster::run_folder::{MACHINES, RAY, RunFolder};
 use stratum_job::Launcher;
 use stratum_launcher::{Absent, FormerHosts, Search};
 use stratum_protocol::agent::{Inheritance, Wanted};
+use stratum_protocol::backup::keeping;
 use stratum_protocol::store::is_verdict;
 use stratum_protocol::{
     AssignmentId, Cause, Epoch, Goal, Machine, Pieces, Record, Remedy, RunSpec, Share, Source, Stall, Time,
-    listed,
+    Training, listed,
 };
 
 use crate::bequest::Bequest;
@@ -238,6 +239,12 @@ impl Session<'_> {
             ahead: ahead.map(|address| Holder::Agent(self.client.clone(), address)).collect(),
             agents: self.statuses.keys().filter_map(agent).collect(),
             base: if let Some(Goal::Predict(epoch)) = goal { Some(epoch) } else { None },
+            training: match goal
+                .or_else(|| self.monitor.as_ref().map(|_| self.assignment().standing().spec.goal))
+            {
+                Some(Goal::Train(training)) => Some(training),
+                _ => None,
+            },
             told: self.log.is_some().then(|| self.told().epoch),
             in_part: shares
                 .filter(|(it, _)| !held.contains(it))
@@ -360,6 +367,8 @@ struct Inquiry {
     agents: Vec<(Machine, Holder)>,
     /// The epoch that a pass is to start from.
     base: Option<Epoch>,
+    /// What the machines are to train, if anything.
+    training: Option<Training>,
     /// The last epoch that the user has been told of, if the command has the log.
     told: Option<Epoch>,
 }
@@ -450,12 +459,19 @@ impl Inquiry {
         // Machines that have gone on since may have removed that one.
         let later = self.held.range(..self.synced).next_back().copied().filter(|_| last.is_some());
         estate.needed = self.base.or(last.max(later));
+        // A lower `keep_epochs` comes into force with the next record, and the disks are planned for no more.
+        let planned = estate.latest.as_ref().zip(self.training).filter(|(it, training)| !it.ends(training));
+        let planned = planned.map(|(latest, training)| {
+            let all = lacking.keys().chain(&self.held).copied().collect();
+            keeping(&Record { kept_from: latest.epoch, ..latest.clone() }, training.keep, &all)
+        });
         for (&epoch, paths) in lacking.iter().rev().filter(|(epoch, _)| Some(**epoch) <= last) {
             // An epoch that is past keeping still serves a run that must go back, if nothing newer is left.
             let is_newest = estate.copies.is_empty() && self.held.last() < Some(&epoch);
             if !is_newest
                 && Some(epoch) != self.base
-                && estate.latest.as_ref().is_some_and(|it| !it.keeps(epoch))
+                && (estate.latest.as_ref().is_some_and(|it| !it.keeps(epoch))
+                    || planned.is_some_and(|it| !it.keeps(epoch)))
             {
                 continue;
             }
@@ -495,6 +511,7 @@ mod tests {
             ahead: Vec::new(),
             agents: Vec::new(),
             base: None,
+            training: None,
             told: Some(10),
         }
     }
@@ -504,6 +521,26 @@ mod tests {
         let folder = tempfile::tempdir()?;
         let needed = |held| inquiry(&folder, held, 34).in_folder().needed;
         assert_eq!([needed(&[0, 32, 33, 34]), needed(&[0, 9])], [Some(33), Some(10)]);
+        Ok(())
+    }
+
+    #[test]
+    fn machines_that_train_on_get_no_more_epochs_than_their_job_keeps() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let store = store_at(folder.path().join("kept"));
+        let first = Record::after(None, &Default::default(), "w".into(), Vec::new(), Default::default());
+        let records =
+            Vec::from_iter((0..=10).map(|epoch| Record { epoch, best: Some((3, 0.0)), ..first.clone() }));
+        std::fs::create_dir(&store.0.root).and_then(|()| store.record(&records))?;
+        (0..=10).try_for_each(|epoch| store.keep_shard(epoch, b"shard", "w"))?;
+        let offered = |epochs, keep| {
+            let mut training = Training { keep, ..Training::default() };
+            training.cadence.epochs = epochs;
+            let estate = Inquiry { training: Some(training), ..inquiry(&folder, &[], 0) }.in_folder();
+            Vec::from_iter(estate.copies.into_keys())
+        };
+        assert_eq!(offered(12, Some(2)), [0, 3, 9, 10]);
+        assert_eq!([offered(12, None).len(), offered(10, Some(2)).len()], [11; 2]);
         Ok(())
     }
 

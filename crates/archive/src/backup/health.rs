@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::IgnoredAny;
 use stratum_base::is_url;
 use stratum_base::timeouts::PROMPT;
-use stratum_cluster::assignment::Subject;
+use stratum_cluster::assignment::{Subject, training};
 use stratum_cluster::net::{Directory, Query};
 use stratum_cluster::places;
 use stratum_cluster::process::within;
@@ -119,8 +119,29 @@ impl Backup {
         self.needs(newest, &subject).iter().for_each(|epoch| _ = is_good(epoch));
         match newest.and_then(|it| too_old(it, &subject)) {
             Some(why) => (None, flaw.or(Some(why))),
-            None => (newest, flaw),
+            None => (newest, flaw.or_else(|| self.incompleteness(&subject))),
         }
+    }
+
+    /// Says so if it has the run's last epoch, and not yet the kept ones that it skipped on the way.
+    ///
+    /// With no index it is an earlier release's, or has been too full to note that it keeps fewer.
+    fn incompleteness(&self, subject: &Subject) -> Option<String> {
+        let (training, held) = (training(&subject.job), self.index.as_ref().map(|_| self.epochs())?);
+        let records = self.copies.values().rev().map(|it| &it.record);
+        let last = records.clone().next().filter(|it| it.ends(&training))?;
+        let is_given_up = |epoch| {
+            subject.never_had().contains(&epoch)
+                || subject.restored.as_ref().is_some_and(|it| it.has_given_up(epoch))
+        };
+        let older = training.keep.map_or(usize::MAX, |keep| keep.saturating_sub(1) as usize);
+        let mut kept = records.take(older).filter_map(|it| it.first_epoch().checked_sub(1));
+        let skipped =
+            kept.find(|&it| it >= last.kept_from.max(1) && !held.contains(&it) && !is_given_up(it))?;
+        Some(format!(
+            "the backup is not complete: it lacks kept epoch {skipped}, and perhaps older ones; `stratum train` copies \
+             what the run has"
+        ))
     }
 
     fn glance_at(&self, epoch: Epoch) -> io::Result<()> {
@@ -167,6 +188,7 @@ impl Backup {
                 .extend(outcome.err().map(|it| lack(epoch, &it)));
         }
         problems.extend(self.newest().and_then(|it| too_old(it, &assignment.subject)));
+        unchecked.extend(self.incompleteness(subject));
         let pages = self.pages()?.into_iter().map(|number| self.page_twins(number));
         for path in
             [self.owner_twins(), self.twins(RUN), self.twins(INDEX)].into_iter().chain(pages).flatten()

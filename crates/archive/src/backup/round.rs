@@ -190,6 +190,10 @@ impl Round<'_, '_> {
         let saved = self.archive.saved.epoch();
         self.add_records(saved)?;
         let Some(newest) = self.advance()? else { return Ok(false) };
+        if self.backup.index.is_none() {
+            // Only with one is it missed if the epochs that it has skipped never come.
+            self.backup.files.ensure(&self.backup.twins(INDEX), &self.backup.epochs())?;
+        }
         let (began, mut is_done) = (Instant::now(), newest.epoch >= saved);
         let mut kept = Vec::from_iter(&self.backup.epochs() - &self.review(&newest).surplus);
         kept.sort_by_key(|epoch| self.all.checks.contains_key(epoch));

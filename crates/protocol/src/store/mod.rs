@@ -30,7 +30,8 @@ use self::log_file::Condition;
 pub use self::reading::{Reading, is_verdict};
 use crate::{CommitLog, Epoch, Record, Share};
 
-const LOG_FILE: &str = "ledger";
+/// The commit log, which alone grows in place.
+pub const LOG_FILE: &str = "ledger";
 const ROOT: &str = "";
 const COPIES: Area = Area { root: ROOT, incoming: "incoming", kept: "epochs" };
 

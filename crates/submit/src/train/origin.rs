@@ -8,7 +8,10 @@ use stratum_base::{BadInput, bad_input};
 use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Inherited, Subject};
 use stratum_cluster::disk::{self, store_at};
-use stratum_cluster::run_folder::{CREDENTIALS, JOB, KEPT, REFERENCE_MACHINE, ROSTER, RunFolder, SALVAGED};
+use stratum_cluster::events::LogState;
+use stratum_cluster::run_folder::{
+    CREDENTIALS, EVENTS, JOB, KEPT, REFERENCE_MACHINE, ROSTER, RunFolder, SALVAGED,
+};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_protocol::Epoch;
@@ -27,6 +30,7 @@ pub fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
     }
     let Some(earlier) = folder.subject()? else { return Ok(()) };
     check_is_no_copy(folder, &earlier.job, &subject.job)?;
+    folder.check_is_one_run(&LogState::read(&folder.path(EVENTS))?, &earlier)?;
     // Under Slurm the epochs are taken over before the job is planned. One that was refused then binds no other.
     let is_unbegun = earlier.job.cluster.launcher == Launcher::Slurm
         && folder.assignment()?.is_none()

@@ -411,6 +411,9 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A copied project trained the original](bug-copied-project-trains-the-original.md)
 - [A copy of a run's folder lost its epochs to the original's later ones](bug-copy-meets-the-originals-stores.md)
 - [A copy of a run's folder shared the original's backup and machines](bug-copy-shares-machines-and-backup.md)
+- [A copy of hard links trained into its original](bug-hard-linked-copy.md)
+- [A copy that had trained as far as its moved original took that one's records](bug-copy-that-has-trained-as-far.md)
+- [A copy that seemed to be training took its original's backup](bug-copy-that-seems-to-train-takes-the-backup.md)
 - [A copy was refused for an etcd that it would not use](bug-copy-refused-for-an-unused-etcd.md)
 - [A copy whose original had moved took that one's later epochs in place of its own](bug-copy-whose-original-has-moved.md)
 - [A count in an object that a library returns was not seen](bug-state-in-a-returned-object.md)
@@ -423,6 +426,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A drawn split of pairs depended on the order of the vertices](bug-drawn-pairs-follow-row-order.md)
 - [A failed run trained on, and commands then went back](bug-failed-run-trains-on.md)
 - [A fetch from a leaver that had vanished held the next start up](bug-fetch-from-a-vanished-leaver.md)
+- [A finished run's backup passed while it lacked kept epochs](bug-incomplete-backup-passes.md)
 - [A flipped bit in a sender's graph was first laid to the receiver (open)](bug-flipped-graph-laid-to-the-receiver.md)
 - [A folder gave an old epoch as the latest after another had gone on with its run](bug-first-folder-taken-for-a-twin.md)
 - [A folder took a backup whose run was on another host](bug-backup-taken-from-another-host.md)
@@ -475,7 +479,10 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A run that had gone from four machines to two waited for ever for the other two](bug-waits-for-machines-given-back.md)
 - [A run that had lost its latest epoch could not move to another launcher](bug-lost-epoch-bars-another-launcher.md)
 - [A run that harmful rounding ended could lack the last sound epochs](bug-sound-epochs-before-harm.md)
+- [A run that was copied onto a longer one gave that one's weights](bug-run-copied-onto-another.md)
+- [A run with a lower `keep_epochs` filled its new machines' disks with older epochs](bug-older-epochs-fill-new-disks.md)
 - [A second `train` of the same job did not stop the first](bug-two-trains-of-one-job.md)
+- [A short run `--from` thousands of kept epochs ends before they are copied (open)](bug-from-ends-before-its-copies.md)
 - [A slip in a bucket's settings was a panic](bug-bucket-settings-panic.md)
 - [A slow link or one reset connection ended all use of a bucket](bug-slow-or-reset-bucket.md)
 - [A slow or long backup was called silent](bug-slow-backup-called-silent.md)
@@ -492,7 +499,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [After a blackout, a failed run was called `training` for 5 s](bug-failed-run-called-training.md)
 - [After a cut collection, a run left the machines that had its epochs](bug-cut-collection-leaves-the-machines.md)
 - [After a killed restore, a new run pruned the backup](bug-cut-restore-destroys-the-backup.md)
-- [After a restore, `verify` misses an older epoch that the backup had damaged](bug-restore-misses-a-damaged-epoch.md)
+- [After a restore, `verify` missed an older epoch that the backup had damaged](bug-restore-misses-a-damaged-epoch.md)
 - [After an upgrade, a detached run stopped at its nodes' cap](bug-outgrown-plan-with-no-train.md)
 - [After an upgrade, a new `scratch` under Ray was refused with advice that led in a circle](bug-ray-upgrade-advice-in-a-circle.md)
 - [After an upgrade, nothing could reach a detached Ray run](bug-upgrade-strands-a-ray-run.md)
@@ -509,6 +516,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [An import lost its folder, or could not publish from it](bug-import-loses-its-folder.md)
 - [An import that came too late left its reservation](bug-late-import-leaves-its-reservation.md)
 - [An import threw its work away after passing faults](bug-import-discards-its-work.md)
+- [An interrupted `export` leaves hidden files (open)](bug-interrupted-export-leaves-drafts.md)
 - [An old image of a folder passed beside a backup that knew better](bug-old-image-ignores-the-mark.md)
 - [An older kept epoch was lost with its two holders](bug-older-epochs-lost-with-two-holders.md)
 - [An unreadable shard was never restored, and hid its neighbours](bug-unreadable-shard-never-restored.md)
@@ -518,7 +526,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Arguments beside `x_dict` were left out or made up](bug-arguments-beside-x-dict.md)
 - [Attaching to 128 machines flooded `train`](bug-attaching-floods-train.md)
 - [Attaching with a changed job dropped two warnings](bug-attaching-drops-warnings.md)
-- [Bytes between racks pass the plan's bound if each stage has a rack (open)](bug-bound-between-racks-of-stages.md)
+- [Bytes between racks passed the plan's bound if each stage had a rack](bug-bound-between-racks-of-stages.md)
 - [Bytes on their way from and to a bucket were not checked](bug-remote-pieces-unchecked.md)
 - [Doubtful labels, row numbers and headers were taken at face value](bug-tables-taken-at-face-value.md)
 - [Draws and filters on edges went wrong](bug-draws-and-filters-on-edges.md)
@@ -540,6 +548,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Importing again after an upgrade destroyed a run's dataset](bug-import-replaces-older-dataset.md)
 - [Importing again changed an earlier dataset's seal or names unasked](bug-import-changes-a-seal.md)
 - [In a hidden partition, a run got two Slurm jobs](bug-slurm-hidden-partition.md)
+- [In a stall, `verify` passed without reading the best epoch](bug-verify-skips-epochs-in-a-stall.md)
 - [In int8, a sum's small terms were rounded to nothing, unseen](bug-weak-edges-rounded-away.md)
 - [K6, K43: One file server under several names counted as several disks](bug-file-server-under-other-names.md)
 - [K83: `train` kept threads and sockets for machines that were gone](bug-backup-calls-lost-machines.md)
@@ -565,7 +574,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [New guards refused sound tables](bug-sound-tables-refused.md)
 - [Newcomers outvoted the machines that stayed after a notice](bug-newcomers-outvote-those-that-stay.md)
 - [Odd ids and ordinary parts were misread](bug-odd-ids-and-parts.md)
-- [One Ctrl-C does not end the reading of a finished run's backup (open)](bug-ctrl-c-while-a-backup-is-read.md)
+- [One Ctrl-C did not end the reading of a finished run's backup](bug-ctrl-c-while-a-backup-is-read.md)
 - [One `predict` stranded a run that had finished while detached](bug-predict-strands-a-finished-run.md)
 - [One bad file made a whole backup useless](bug-one-file-loses-the-backup.md)
 - [One column got two roles](bug-column-with-two-roles.md)

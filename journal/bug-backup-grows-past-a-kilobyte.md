@@ -6,4 +6,6 @@
 
 **Cause.** A backup has every record twice, so that one rotten file costs no epoch.
 
-**Why it stays.** The second copy mends a loss, and costs half a megabyte in a thousand epochs. No fix was tried, and it has no test.
+**Why it stays.** The second copy mends a loss, and costs half a megabyte in a thousand epochs. No fix was tried.
+
+**Test.** `test_it_grows_by_at_most_a_kilobyte_an_epoch` in `tests/test_backup_damage.py` is expected to fail.

@@ -8,7 +8,8 @@
 
 **Fix.** The claim and the keeper of `stratum train` compare hosts too, unless the folder attaches, its machines may be training, or Slurm runs the command. `predict` leaves a backup alone that was last written from another folder on another host. The listing is [faster](bug-slow-backup-called-silent.md) too.
 
-**Not changed.** `verify --recompute` still takes the backup when it has a new verdict. A mark that never arrived would be a wrong answer, and `--redo-lost-epochs` takes the backup back. `test_a_mark_from_a_copy_on_another_host_leaves_the_backup_to_the_original` is expected to fail.
+**Tried again.** `verify --recompute` still took the backup when it had a new verdict, as a mark that never arrived would be a wrong answer. Now its keeper compares hosts too, and the verdict goes into `run.json` by itself, if the backup's record of that epoch has the same weights.
+So a run that has only moved still marks its backup, and a copy prunes nothing. `test_a_mark_from_a_copy_on_another_host_leaves_the_backup_to_the_original` shows both.
 
 **Test.** `test_a_copy_on_another_host_takes_no_backup_that_answers_late` in `tests/test_backup_slow.py`, and `test_predict_leaves_the_backup_to_the_folder_that_has_gone_on[other]`.
 

@@ -1,0 +1,13 @@
+# A run with a lower `keep_epochs` filled its new machines' disks with older epochs
+
+**Found by** the testing of the promises' limits.
+
+**How it showed.** A run that had kept 24 epochs of 9.5 MB went on with `keep_epochs = 2` on disks of 110 MB. The plan fitted, the machines were handed all 25, and nothing trained.
+
+**Cause.** The plan counts what the job keeps, and the restorer handed over what the last record keeps.
+
+**Fix.** Machines that are to train on get only what their job keeps.
+
+**Cost.** Until the next epoch is saved, `verify` misses the others on the machines. The run's folder still has them.
+
+**Test.** `machines_that_train_on_get_no_more_epochs_than_their_job_keeps` in `crates/submit/src/restore.rs`.

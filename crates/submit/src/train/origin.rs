@@ -1,6 +1,5 @@
 //! Which run a job is of: the one in its folder, a new one, or one that goes on `--from` another.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -9,7 +8,10 @@ use stratum_base::{BadInput, bad_input};
 use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Inherited, Subject};
 use stratum_cluster::disk::{self, store_at};
-use stratum_cluster::run_folder::{CREDENTIALS, JOB, KEPT, REFERENCE_MACHINE, ROSTER, RunFolder, SALVAGED};
+use stratum_cluster::events::LogState;
+use stratum_cluster::run_folder::{
+    CREDENTIALS, EVENTS, JOB, KEPT, REFERENCE_MACHINE, ROSTER, RunFolder, SALVAGED,
+};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_protocol::Epoch;
@@ -28,6 +30,7 @@ pub fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
     }
     let Some(earlier) = folder.subject()? else { return Ok(()) };
     check_is_no_copy(folder, &earlier.job, &subject.job)?;
+    folder.check_is_one_run(&LogState::read(&folder.path(EVENTS))?, &earlier)?;
     // Under Slurm the epochs are taken over before the job is planned. One that was refused then binds no other.
     let is_unbegun = earlier.job.cluster.launcher == Launcher::Slurm
         && folder.assignment()?.is_none()
@@ -54,17 +57,7 @@ pub fn check_is_no_copy(folder: &RunFolder, earlier: &Job, job: &Job) -> Result<
 pub fn is_copy(folder: &RunFolder, earlier: &Job) -> bool {
     let original = RunFolder(earlier.run.clone());
     let keys = |of: &RunFolder| Credentials::load(&of.path(CREDENTIALS)).ok().map(|it| it.id());
-    keys(folder).is_some_and(|ours| Some(ours) == keys(&original)) && !is_one_folder(&folder.0, &original.0)
-}
-
-/// One folder that is mounted twice may have two devices and one inode. So has a snapshot, but it sees no new file.
-fn is_one_folder(ours: &Path, theirs: &Path) -> bool {
-    let (Ok(one), Ok(other)) = (ours.metadata(), theirs.metadata()) else { return false };
-    let sees_a_probe = || {
-        let Ok(probe) = tempfile::NamedTempFile::with_prefix_in(".probe-", ours) else { return true };
-        probe.path().file_name().is_some_and(|name| theirs.join(name).exists())
-    };
-    one.ino() == other.ino() && (one.dev() == other.dev() || sees_a_probe())
+    keys(folder).is_some_and(|ours| Some(ours) == keys(&original)) && !folder.is_at(&original.0)
 }
 
 /// The `old` run, unless `subject` cannot go on from its latest or its `epoch` with this `dataset`.

@@ -107,8 +107,16 @@ class Watcher:
         ticks = np.sum([np.array(lines[f"cpu{core}"].split(), int) for core in self.cores], axis=0)
         for name, count in {"idle": ticks[3] + ticks[4], "stolen": ticks[7]}.items():
             self.curves.note(name, count / os.sysconf("SC_CLK_TCK"))
-        paged = re.findall(r"pgpg(?:in|out) (\d+)", Path("/proc/vmstat").read_text())
-        self.curves.note("disk bytes", 1024 * sum(map(int, paged)))
+        with suppress(OSError):
+            stalled = Path("/proc/pressure/io").read_text().split()[4].removeprefix("total=")
+            self.curves.note("on disk", int(stalled) / 1e6)
+
+    def read_disk_bytes(self) -> None:
+        for started in events(self.run, "node_started") + events(self.run, "service_started"):
+            with suppress(OSError):
+                text = Path(f"/proc/{started['pid']}/io").read_text()
+                for way, count in re.findall(r"^(read|write)_bytes: (\d+)", text, re.MULTILINE):
+                    self.curves.note((started.get("role", "node"), way, started["pid"]), int(count))
 
     def ask_status(self) -> None:
         if events(self.run, "node_started"):
@@ -135,7 +143,7 @@ class Watcher:
                 action()
 
         chores = [(self.read_counters, PROC_SECONDS), (self.ask_status, STATUS_SECONDS)]
-        chores.append((self.note_copies, STATUS_SECONDS))
+        chores += [(self.note_copies, STATUS_SECONDS), (self.read_disk_bytes, STATUS_SECONDS)]
         threads = [threading.Thread(target=repeat, args=chore) for chore in chores]
         record = f"perf record -q -N -B -g -e cpu-clock -F {PERF_HZ} -k CLOCK_REALTIME -C".split()
         perf = subprocess.Popen([*record, ",".join(map(str, self.cores)), "-o", profile])
@@ -374,9 +382,11 @@ def print_phases(run: Run, watcher: Watcher, began: float) -> None:
     copies = [
         Phase("save", 0, batch, max(run.ends("step", 0, batch)), list(times.values()))
         for batch in run.batches
-        if (times := watcher.copied[batch + 1])
+        # After a short epoch, the next one's copies may have replaced these before they were seen.
+        if len(times := watcher.copied[batch + 1]) >= len(run.machines)
     ]
-    row(f"save, {min(len(it.ends) for it in copies)} copies", *marks(copies), *[""] * 7)
+    if copies:
+        row("save", *marks(copies), *[""] * 7)
 
 
 def print_requests(run: Run, watcher: Watcher) -> None:
@@ -430,7 +440,16 @@ def print_cores(run: Run, title: str, begin: float, end: float, count: int = 1) 
     print(f"core-s {title}:", ", ".join(each))
 
 
-def print_limits(run: Run, job: dict, rates: dict[str, float], disk_bytes: float) -> None:
+def disk_bytes(run: Run, begin: float, end: float) -> dict[str, float]:
+    """What each kind of process read from the disk and wrote to it in an epoch."""
+    moved: dict[str, float] = defaultdict(float)
+    for key in run.curves.readings:
+        if isinstance(key, tuple):
+            moved[f"{key[0]} {key[1]}"] += run.curves.growth(key, begin, end) / len(run.batches)
+    return moved
+
+
+def print_limits(run: Run, job: dict, rates: dict[str, float], stored: float) -> None:
     """The least seconds for an epoch of GCNII in float32, by each part of the host alone."""
     meta = json.loads(Path(job["dataset"], "meta.json").read_text())
     layers, width = job["model"]["num_layers"], job["model"]["hidden_channels"]
@@ -440,7 +459,7 @@ def print_limits(run: Run, job: dict, rates: dict[str, float], disk_bytes: float
     # Forward it reads X and X0, and writes X' and the stash. Backward it reads the stash, and reads
     # and writes the gradients of X and X0. Each way it reads the edges.
     memory = 4 * layers * (9 * rows * width + 2 * terms)
-    amounts = {"flops": flops, "memory": memory, "disk": disk_bytes}
+    amounts = {"flops": flops, "memory": memory, "disk": stored}
     amounts["loopback"] = mean(run.saves[batch]["bytes_between_nodes"] for batch in run.batches)
     for name, amount in amounts.items():
         rate = rates[name]
@@ -480,8 +499,17 @@ def main() -> None:
         print(f"{len(run.machines)} x {run.stages}, {threads} threads, {stash}", end=", ")
         print(f"peak {saves[-1]['peak_node_bytes'] / 1e9:.3f} GB")
         begin, end = (max(run.ends("step", 0, it)) for it in (run.batches[0] - 1, run.batches[-1]))
-        disk_bytes = run.curves.growth("disk bytes", begin, end) / len(run.batches)
-        print_limits(run, job, rates, disk_bytes)
+        moved = disk_bytes(run, begin, end)
+        print_limits(
+            run, job, rates, moved["node read"] + moved["node write"] + moved["agent write"]
+        )
+        print(
+            "MB an epoch:",
+            *(f"{way} {n / 1e6:.0f}," for way, n in moved.items() if n > 1e6),
+            end=" ",
+        )
+        stalled = run.curves.growth("on disk", begin, end) / len(run.batches)
+        print(f"some thread waited for the disk {stalled:.2f} s")
         print_phases(run, watcher, began)
         print_requests(run, watcher)
         print_stragglers(run, begin, end)

@@ -57,6 +57,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 ## Speed
 
 - [baseline](baseline.md): the first complete run, which later versions are measured against.
+- [where-the-time-goes](where-the-time-goes.md): the main job beside its limit, phase by phase, its hard cases, and what to speed up first.
 - [speed](speed.md): tuning the main job, side by side with PyTorch Geometric.
 - [processor-time](processor-time.md): where an epoch's core-seconds go, prefetching, and TLS without copies.
 - [products-at-the-limit](products-at-the-limit.md): binning a gradient as its product ends, AMX, and merging threads' sums.

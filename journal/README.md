@@ -638,6 +638,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Two places in a bucket shared one local folder](bug-prefixes-share-a-folder.md)
 - [Under Ray a new `scratch` was ignored, and the run was later called lost](bug-ray-ignores-a-new-scratch.md)
 - [Under Ray, Ctrl-C on hosts with old disks gave the run up at an old epoch](bug-ray-stop-forgets-former-hosts.md)
+- [Under Ray, `export` doubted the latest epoch and named no host](bug-ray-export-names-no-host.md)
 - [Under Ray, a new `scratch` called the run lost if Ray reserved other hosts](bug-ray-new-scratch-on-other-hosts.md)
 - [Under Ray, an agent that had notice never came back](bug-ray-agent-never-returns.md)
 - [Under Slurm, a backup landed on a compute host](bug-slurm-backup-on-a-compute-host.md)

@@ -16,3 +16,7 @@
 **Cost.** Some layers for which int16 would do are advised float32, which is slower. No bit changes.
 
 **Test.** `test_the_verdict_gives_the_line_that_mends_it[int8-100000.0-float32]` in `tests/test_harmful_rounding.py`.
+
+**Still open.** The testing of that fix put the large column in only 2% to 20% of the vertices. The harm then saturates at 13% to 41%, so int16 is advised, and fails. No threshold tells these from the 22% above, where int16 does.
+Always advising float32 would be right, and would slow a run of days to spare one restart. A trial of int16 before the advice would settle it, and was not built.
+`test_so_it_does_if_only_a_few_vertices_have_the_large_column` is an expected failure.

@@ -75,6 +75,21 @@ def test_the_verdict_gives_the_line_that_mends_it(lab, precision, size, wider):
         lab.stratum("predict", job.run, lab.fresh("out", ".npy"), *options)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="int16 is advised untried")
+def test_so_it_does_if_only_a_few_vertices_have_the_large_column(lab):
+    x = (graph := graphs.messy())["x"].copy()
+    x[np.random.default_rng(0).random(len(x)) > 0.1, 0] = 0
+    dataset = lab.dataset(graph | {"x": x})
+    model, training = with_unread_column(lab, dataset, 1e6), {"precision": "int8"}
+    said = references_verdict(lab, lab.job(dataset, model=model, training=training))
+    line = tomllib.loads(re.search(r"\[training\] (.*), and train it", said)[1])
+    job = lab.job(dataset, model=model, training=training | line)
+    told = lab.start("reference", job, "--run", job.run).finish(code=None)
+    if "and train it" in told:
+        pytest.fail("the advised precision ends the run too")
+    assert job.run.latest_epoch() == 6
+
+
 def test_a_precision_for_a_layer_must_name_one_and_belongs_to_the_run(lab):
     training = {"layer_precision": {"convs.3": "int8"}}
     job = lab.job(lab.dataset(graphs.messy()), model=MODEL, training=training, **grid(1, 2))

@@ -12,7 +12,8 @@ def check_a_copy_keeps_its_epochs(lab, job, *, doubts_its_latest: bool) -> None:
     shutil.copytree(first, copy.run)
     image = shutil.copytree(first, lab.fresh("image"))
     lab.train(job.update(training={"epochs": 12})).folder.rename(moved.run)
-    for command in (["predict", copy.run, "a.npy", "--epoch=6"], ["train", copy]):
+    epoch = ["--epoch=6"] if doubts_its_latest else []
+    for command in (["predict", copy.run, "a.npy", *epoch], ["train", copy]):
         assert f"those of {first}, which has gone on" in lab.stratum(*command, code=2).stderr
         assert copy.run.latest_epoch() == 6
         lab.export(copy.run, "--epoch", 6)

@@ -147,6 +147,7 @@ def test_ctrl_c_on_hosts_with_old_disks_gives_no_later_epoch_up(lab, site, job, 
         assert int(re.findall(r"wrote epoch (\d+)", exported)[0]) >= latest
     else:
         assert f"--gone {','.join(SECOND)}" in said and site.reserved_machines() == 2
+        assert all(ip in exported for ip in SECOND)
 
 
 def test_a_detached_run_goes_on_when_ray_moves_it_onto_hosts_with_an_old_etcd(lab, site, job):

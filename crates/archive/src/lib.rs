@@ -171,9 +171,12 @@ impl Archive {
             && heartbeats().next().is_some()
             && !heartbeats().any(is_witness);
         let with_rivals = spec.machines.len() + spec.others.len() + spec.least_machines();
-        let why = "hosts that Ray has taken from the run may have later ones. `stratum train` looks there";
-        (is_unwitnessed && self.folder.ray_hosts().len() >= with_rivals)
-            .then(|| Outdated { why: why.into(), verdicts: Verdicts::default() })
+        let hosts = is_unwitnessed.then(|| self.folder.ray_hosts()).filter(|it| it.len() >= with_rivals)?;
+        let why = format!(
+            "hosts that Ray has taken from the run, among {}, may have later ones. `stratum train` looks there",
+            listed(&hosts)
+        );
+        Some(Outdated { why, verdicts: Verdicts::default() })
     }
 
     /// The same, but once it knows the latest epoch, it waits for more machines only until `has_heard_enough`.

@@ -575,6 +575,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Made-up counts became a model's numbers](bug-made-up-counts.md)
 - [Many machines never got into a site's etcd](bug-etcd-logins-never-finish.md)
 - [More headers and outdated parts became edges](bug-more-lines-as-edges.md)
+- [Moved back onto hosts where it had trained, a detached Ray run went back by itself](bug-ray-run-goes-back-on-former-hosts.md)
 - [Neighbours with notice sent all their shards through one machine](bug-notice-funnels-shards.md)
 - [New credentials ended the backup](bug-renewed-credentials-end-the-backup.md)
 - [New guards refused sound tables](bug-sound-tables-refused.md)

@@ -174,6 +174,7 @@ class Machine:
         self.command: str | None = None
         self.address: str | None = None
         self.trouble: str | None = None
+        self.awaits_command = False
         self.agent: subprocess.Popen[str] | None = None
         # The first is cleared by a dismissal, and the second by a drain.
         self.is_wanted, self.may_serve = threading.Event(), threading.Event()
@@ -188,7 +189,8 @@ class Machine:
         """When this machine began, and where its agent listens or why it has none."""
         began = {"born": self.born, "is_reborn": self.is_reborn, "ip": self.ip}
         agent = {"version": self.request.version, "address": self.address, "trouble": self.trouble}
-        return began | agent | {"scratch": self.request.scratch}
+        rest = {"scratch": self.request.scratch, "awaits_command": self.awaits_command}
+        return began | agent | rest
 
     def attend(self, command: str, submitter: str) -> dict[str, Any]:
         """The same. A new command gets an agent, even if the last one has dismissed it."""
@@ -232,10 +234,25 @@ class Machine:
                 time.sleep(1)
             self.address, self.replaces = None, True
 
+    def _await_word(self) -> None:
+        """Starts no agent while Ray has moved all machines and no command is there.
+
+        These hosts may have served the run before, and would train on from their old epochs.
+        """
+        request, seats = self.request, [f"host-of-{name}" for name in self.request.machines]
+        hosts = (internal_kv._internal_kv_get(request.key(seat)) for seat in seats)
+        if self.is_reborn and not self.command and self.ip.encode() not in hosts:
+            while not (self.command or _oldest_agent(request, self.name)):
+                self.awaits_command = True
+                time.sleep(1)
+        self.awaits_command = False
+        internal_kv._internal_kv_put(request.key(f"host-of-{self.name}"), self.ip.encode())
+
     def _run_agent(self) -> None:
         request, folder = self.request, self.folder
         _create_private(folder)
         if request.lasting:
+            self._await_word()
             _tell_head(request, self.stay, self.ip)
         with tempfile.TemporaryDirectory(dir=folder) as credentials:
             for file, secret in self.secrets.items():
@@ -327,9 +344,10 @@ class Collector:
             self._stratum("collect")
 
     def _has_moved(self) -> bool:
-        """Whether every machine has an agent, and Ray has started some machine anew."""
+        """Whether every machine has an agent or is ready to, and Ray has started some anew."""
         asked = {name: it.introduce.remote() for name, it in _actors(self.request).items()}
-        agents = [it for it in _answers(asked, ANSWER_SECONDS).values() if it["address"]]
+        answers = _answers(asked, ANSWER_SECONDS).values()
+        agents = [it for it in answers if it["address"] or it.get("awaits_command")]
         is_whole = len(agents) >= len(self.request.machines)
         return is_whole and any(it.get("is_reborn") for it in agents)
 

@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import signal
+import time
 
 import pytest
 
@@ -226,3 +227,39 @@ def test_a_lone_witness_spares_no_wait_and_a_host_stays_gone_until_it_serves_aga
     for ip, disk in disks.items():
         switch_on(site, ip, disk)
     assert is_held_up(lab, job)
+
+
+def test_a_detached_run_does_not_go_back_on_hosts_that_it_left_while_training(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more(10)
+    for ip in FIRST:
+        site.cut_power(ip)
+    for ip in SECOND:
+        site.add_worker(ip)
+    left = [latest_on(site, ip) for ip in FIRST]
+    underway.wait_for("later epochs", lambda: job.run.latest_epoch() > max(left) + 30)
+    underway.train.kill()
+    underway.train.wait()
+    wait_until("unlogged epochs", lambda: latest_on(site, SECOND[0]) > job.run.latest_epoch() + 50)
+    latest = latest_on(site, SECOND[0]) - 10
+    disks = {ip: switch_off(site, ip) for ip in SECOND}
+    for ip in FIRST:
+        site.add_worker(ip)
+    # The collector takes at least 30 s to step in.
+    time.sleep(20)
+    assert [latest_on(site, ip) for ip in FIRST] == left
+
+    underway = Underway(lab, job)
+    underway.wait_for("the wait", lambda: f"--gone {SECOND[0]}" in underway.train.log.read_text())
+    (laptop := lab.fresh("laptop")).mkdir(mode=0o700)
+    shutil.copytree(job.run.folder / "credentials", laptop / "credentials")
+    place = ["--join", job.run.address_of("agent", "m0")]
+    said = lab.stratum("export", laptop, "weights", *place, code=1).stderr
+    assert "hosts that Ray has taken from the run" in said
+
+    # All hosts share one `scratch` here, so any of them reads these disks.
+    for ip, disk in disks.items():
+        disk.rename(site.scratch / ip)
+    underway.wait_for("later epochs", lambda: job.run.latest_epoch() > latest + 20)
+    said = underway.train.log.read_text()
+    assert int(re.findall(r"up to (\d+), from the run's folder", said)[-1]) >= latest

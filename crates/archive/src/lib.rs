@@ -171,10 +171,12 @@ impl Archive {
             && heartbeats().next().is_some()
             && !heartbeats().any(is_witness);
         let with_rivals = spec.machines.len() + spec.others.len() + spec.least_machines();
-        let hosts = is_unwitnessed.then(|| self.folder.ray_hosts()).filter(|it| it.len() >= with_rivals)?;
+        // A mere copy of the credentials does not know how many hosts the run has had.
+        let may_hide_some = |hosts: &Vec<Machine>| !self.is_home || hosts.len() >= with_rivals;
+        let hosts = is_unwitnessed.then(|| self.folder.ray_hosts()).filter(may_hide_some)?;
+        let among = if hosts.is_empty() { String::new() } else { format!(", among {},", listed(&hosts)) };
         let why = format!(
-            "hosts that Ray has taken from the run, among {}, may have later ones. `stratum train` looks there",
-            listed(&hosts)
+            "hosts that Ray has taken from the run{among} may have later ones. `stratum train` looks there"
         );
         Some(Outdated { why, verdicts: Verdicts::default() })
     }

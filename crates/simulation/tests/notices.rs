@@ -229,3 +229,17 @@ fn leavers_wait_for_no_epoch_that_too_few_stay_to_hold() -> Outcome {
     }
     Ok(())
 }
+
+/// A known issue. No copy is ordered for a machine that cannot take it just now, and only an ordered one is waited for.
+#[test]
+#[should_panic(expected = "it has taken the third holder")]
+fn a_leaver_waits_for_the_only_possible_third_holder_whose_disk_hangs_for_a_while() {
+    let mut world = training(Setup { spares: 1, best: Some(2), ..Setup::default() }).unwrap();
+    world.strike(Fault::HungDisk(3));
+    world.run(2 * LATE).unwrap();
+    world.give_notice(2);
+    world.run(LATE).unwrap();
+    world.heal(Fault::HungDisk(3));
+    world.run_until_gone(&[2]).unwrap();
+    assert_eq!(world.holders_of_rarest(2, &[0, 1, 3]), 3, "it has taken the third holder");
+}

@@ -472,6 +472,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A repeated header `0,1` became an edge](bug-repeated-header-of-numbers.md)
 - [A requeue that shifted the machines' names filled their scratch disks](bug-slurm-former-stores-fill-the-scratch.md)
 - [A restore on healthy machines gave up epochs that they still had](bug-restore-gives-up-held-epochs.md)
+- [A restore on machines with other names never made epoch 0 again](bug-restore-ends-without-epoch-0.md)
 - [A resumed import missed that its source had changed](bug-changed-source-resumed.md)
 - [A resumed run would have compared scores of two definitions](bug-best-epoch-across-definitions.md)
 - [A run ended well with a backup that could never work](bug-backup-that-can-never-work.md)
@@ -538,6 +539,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Draws and filters on edges went wrong](bug-draws-and-filters-on-edges.md)
 - [Dropout was left out of a trace](bug-dropout-left-out.md)
 - [Empty sets became a class](bug-empty-sets.md)
+- [Epochs that a restore had given up were still waited for](bug-given-up-epochs-awaited.md)
 - [Every release was 0.1.0](bug-one-version-for-all-releases.md)
 - [Harmful rounding in a few rows was saved for up to 15 batches](bug-harm-outside-the-sample.md)
 - [Harmful rounding of gradients, or only in evaluation, passed the guard](bug-harm-in-gradients-and-evaluation.md)

@@ -12,4 +12,4 @@
 
 **Cost.** `train` reads the log once more before it starts.
 
-**Test.** `test_a_run_that_is_copied_onto_a_longer_one_is_refused` in `tests/test_identity.py`.
+**Test.** `test_a_run_that_is_copied_onto_a_longer_one_is_refused` in `tests/test_identity.py`. Beside it, `test_a_killed_run_that_is_copied_onto_a_longer_one_is_refused` is expected to fail.

@@ -246,3 +246,34 @@ def test_a_copy_of_a_folder_that_was_training_takes_no_backup(lab: Lab, host: st
         job.run.folder.rename(lab.fresh("unseen"))
     said = lab.run(*there, lab.binary, "train", copy, code=2).stderr
     assert "a copy of the run" in said and owner.read_text() == claim
+
+
+AT_HOME = {"launcher": "local", "listen": None}
+
+
+def restore_on_machines(lab: Lab, without: int) -> tuple[Job, str]:
+    """The run keeps all, its backup never had that epoch, and its machines then end."""
+    job = job_by_hand(lab, keep_epochs="all", backup="backup", eval_every=0)
+    lab.train(Job(lab.fresh("job", ".toml"), dict(job.tables)).update(cluster=AT_HOME))
+    for lost in [*lab.folder.glob(f"backup/*/epochs/{without:06}-*"), job.run.folder]:
+        shutil.rmtree(lost)
+    for index in lab.folder.glob("backup/*/index*.json"):
+        index.unlink()
+    train = lab.start("train", job.update(training={"epochs": 12}), "--redo-lost-epochs")
+    agents = join(lab, job, train, "ab")
+    said = train.finish()
+    end(*agents)
+    return job, said
+
+
+def test_nothing_waits_for_an_epoch_that_a_restore_has_given_up(lab: Lab) -> None:
+    job, said = restore_on_machines(lab, without=3)
+    assert "no machine that answers has a copy" not in said
+    heir = successor(lab, job, 13, cluster=AT_HOME, training={"backup": None})
+    assert "lacks epoch 3" in lab.stratum("train", heir, "--from", job.run).stderr
+    lab.train(job.update(cluster=AT_HOME))
+
+
+def test_a_restore_on_machines_with_other_names_makes_epoch_0_again(lab: Lab) -> None:
+    job, _ = restore_on_machines(lab, without=0)
+    lab.export(job.run, "--epoch", 0)

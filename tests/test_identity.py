@@ -73,6 +73,18 @@ def test_so_does_a_snapshot_that_has_its_inode(lab: Lab) -> None:
     assert "is a copy of the run" in lab.run(*apart, lab.binary, copy, code=2).stderr
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an upgrade looks the same")
+def test_a_killed_run_that_is_copied_onto_a_longer_one_is_refused(lab: Lab) -> None:
+    new = lab.job(lab.dataset(graphs.messy()), **grid(2, 1))
+    old = successor(lab, new, 12, optimizer={"lr": 0.001})
+    for job in (old, new):
+        shutil.copytree(lab.train(job), mixed := lab.folder / "mixed", dirs_exist_ok=True)
+    lines = (log := mixed / "events.jsonl").read_text().splitlines(keepends=True)
+    log.write_text("".join(it for it in lines if '"finished"' not in it))
+    if "wrote epoch 12" in lab.start("export", mixed, "out").finish(code=None):
+        pytest.fail("it gives the other run's weights")
+
+
 @pytest.mark.parametrize("machines", [2, 3])
 def test_a_run_that_is_copied_onto_a_longer_one_is_refused(lab: Lab, machines: int) -> None:
     dataset, tables = lab.dataset(graphs.messy()), grid(machines, 1, machines=machines)

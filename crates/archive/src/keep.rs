@@ -16,6 +16,7 @@ use stratum_cluster::net::Query;
 use stratum_cluster::process::{background, within};
 use stratum_cluster::run_folder::RunFolder;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
+use stratum_protocol::backup::Restored;
 use stratum_protocol::store::{Contents, LocalState, Store};
 use stratum_protocol::{CommitLog, Epoch, Machine, Pieces, Record, Share, Source};
 
@@ -38,6 +39,8 @@ pub struct Collection {
     pub at_least: Epoch,
     /// The kept epochs that the run began without.
     pub never_had: BTreeSet<Epoch>,
+    /// Those that it has given up since are collected if they turn up, and not missed.
+    pub restored: Option<Restored>,
 }
 
 /// What came of a collection.
@@ -123,6 +126,10 @@ impl Collection {
             }
             Ok(stores.iter().try_for_each(|store| disk::prune(store, &wanted))?)
         };
+        let is_given_up = |epoch| {
+            latest.best_epoch() != Some(epoch)
+                && self.restored.as_ref().is_some_and(|it| it.has_given_up(epoch))
+        };
         let mut failed = BTreeSet::new();
         for record in kept.values().rev() {
             let mut copied = copy_twice(record, answers, &stores, &mut failed);
@@ -133,6 +140,7 @@ impl Collection {
             }
             match copied? {
                 true => drop(collected.epochs.insert(record.epoch)),
+                false if is_given_up(record.epoch) => {}
                 false => collected.missing.insert(0, record.epoch),
             }
         }
@@ -336,8 +344,8 @@ fn a_machine_is_awaited_for_local_shards_that_may_yet_be_read() -> Result<()> {
         stratum_cluster::net::Client::new(stratum_wire::Credentials::create(&scratch.path().join("keys"))?);
     let (name, agent) = (Machine::from("a"), Holder::Agent(client.into(), ([127, 0, 0, 1], 0).into()));
     let (folder, agents) = (RunFolder(scratch.path().into()), [(name.clone(), agent.clone())].into());
-    let (commit_log, at_least, never_had) = Default::default();
-    let collection = Collection { folder, agents, commit_log, at_least, never_had };
+    let (commit_log, at_least, never_had, restored) = Default::default();
+    let collection = Collection { folder, agents, commit_log, at_least, never_had, restored };
     let of_stages = |stages| LocalState::Good(LocalShards::among(4, &vec![Checksum::default(); stages], [0]));
     let is_awaited = |state| {
         let contents = Contents { local: [(4, state)].into(), ..Contents::default() };

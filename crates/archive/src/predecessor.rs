@@ -112,7 +112,10 @@ impl Predecessor {
         }
         let held = self.archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, STALL_DEADLINE);
         let lacking = held.values().filter(|it| !it.contains(&epoch)).count();
-        self.archive.silent.is_empty() && lacking == self.archive.holders.len()
+        let is_given_up =
+            self.archive.assignment.as_ref().is_some_and(|it| it.standing().subject.has_given_up(epoch));
+        (self.archive.silent.is_empty() && lacking == self.archive.holders.len())
+            || (is_given_up && lacking == held.len())
     }
 
     /// Fills an empty `store` with the epochs that are still kept, and with the records of all, which are `told`.

@@ -183,6 +183,11 @@ impl Subject {
         self.inherited.as_ref().map(|it| it.lost.clone()).unwrap_or_default()
     }
 
+    /// Whether the run has gone on without `epoch`, from its backup or from another run.
+    pub fn has_given_up(&self, epoch: Epoch) -> bool {
+        self.never_had().contains(&epoch) || self.restored.as_ref().is_some_and(|it| it.has_given_up(epoch))
+    }
+
     /// The [`prerequisites`] of `record` in this run's backup.
     pub fn needs_beside(&self, record: &Record) -> Vec<Epoch> {
         let (needed, lost) = (prerequisites(record, self.inherited.is_some()), self.never_had());

@@ -170,6 +170,7 @@ impl Session<'_> {
             commit_log: self.monitor.as_ref().map(|it| it.commit_log().clone()).unwrap_or_default(),
             at_least: theirs.fold(self.folder.announced()?, Epoch::max),
             never_had: self.assignment().subject.never_had(),
+            restored: self.assignment().subject.restored.clone(),
         };
         let (former_hosts, gone) = (self.former_hosts(), self.given_up.clone());
         let thread = background("collect", move || -> Result<_> {
@@ -199,8 +200,7 @@ impl Session<'_> {
 /// Before a run moves to another launcher, or another `scratch` under Ray: stops the machines that it has, collects from them, and lets them go.
 pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery, user: &User) -> Result<()> {
     let Some(assignment) = folder.assignment()? else { return Ok(()) };
-    let (id, never_had, earlier) =
-        (assignment.spec.id, assignment.subject.never_had(), assignment.subject.job);
+    let (id, earlier) = (assignment.spec.id, assignment.subject.job.clone());
     let launcher = earlier.cluster.launcher;
     // Ray's machines keep the folder that they began with, and former hosts are searched only in the job's.
     let moves_scratch = [launcher, job.cluster.launcher] == [Launcher::Ray; 2]
@@ -239,7 +239,7 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
     let silent = Vec::from_iter(archive.silent.iter().map(|machine| machine.as_str())).join(",");
     let (saved, is_remote) = (archive.saved.epoch(), archive.is_remote());
     let mut lacking = if is_remote || saved == 0 { Vec::new() } else { uncollected(folder, saved) };
-    lacking.retain(|epoch| !never_had.contains(epoch));
+    lacking.retain(|&epoch| !assignment.subject.has_given_up(epoch));
     let obstacle = if lacking.contains(&saved) {
         Some((format!("saved epoch {saved} is only on them, and none of them answers"), REDO.into()))
     } else if !lacking.is_empty() && !is_gone {

@@ -130,14 +130,10 @@ impl Backup {
         let (training, held) = (training(&subject.job), self.index.as_ref().map(|_| self.epochs())?);
         let records = self.copies.values().rev().map(|it| &it.record);
         let last = records.clone().next().filter(|it| it.ends(&training))?;
-        let is_given_up = |epoch| {
-            subject.never_had().contains(&epoch)
-                || subject.restored.as_ref().is_some_and(|it| it.has_given_up(epoch))
-        };
         let older = training.keep.map_or(usize::MAX, |keep| keep.saturating_sub(1) as usize);
         let mut kept = records.take(older).filter_map(|it| it.first_epoch().checked_sub(1));
         let skipped =
-            kept.find(|&it| it >= last.kept_from.max(1) && !held.contains(&it) && !is_given_up(it))?;
+            kept.find(|&it| it >= last.kept_from.max(1) && !held.contains(&it) && !subject.has_given_up(it))?;
         Some(format!(
             "the backup is not complete: it lacks kept epoch {skipped}, and perhaps older ones; `stratum train` copies \
              what the run has"

@@ -163,7 +163,15 @@ impl Coordinator {
             && matches!(self.run.phase, Phase::Running { .. } | Phase::Finishing)
             && self.copies_of(0) == 0
             && self.has_log()
-            && self.may_hold(0).iter().all(|machine| self.departed().contains(machine))
+            && self
+                .may_hold(0)
+                .iter()
+                .all(|machine| self.departed().contains(machine) || self.is_stranger(machine))
+    }
+
+    /// Whether only a record knows of `machine`, as after a restore. It is in no place that it could depart from.
+    fn is_stranger(&self, machine: &Machine) -> bool {
+        self.is_absent(machine) && self.absent().all(|it| it != machine)
     }
 
     /// Whether the user's leave covers the loss of `epoch`.

@@ -100,6 +100,30 @@ def test_predict_takes_a_run_that_has_finished_while_detached_as_its_machines_co
     assert status(lab, job.run).items() >= {"state": "finished", "epoch": 40}.items()
 
 
+@pytest.mark.parametrize("is_collected", [True, False])
+def test_an_older_epoch_is_predicted_from_disks_that_lack_the_later_ones(lab, is_collected):
+    job = job_by_hand(lab, 3, keep_epochs="all")
+    for epochs in (6, 12):
+        train = lab.start("train", job.update(training={"epochs": epochs}))
+        agents = join(lab, job, train, "abc")
+        train.finish()
+        end(*agents)
+        for name in "abc":
+            shutil.copytree(lab.folder / name, lab.folder / f"{name}-{epochs}")
+    for name in "abc":
+        shutil.rmtree(lab.folder / name)
+        (lab.folder / f"{name}-6").rename(lab.folder / name)
+    if not is_collected:
+        shutil.rmtree(job.run.folder / "kept")
+    restart(lab, job, agents)
+    export = ["export", job.run, lab.fresh("weights"), "--epoch", 5]
+    wait_until("the machines", lambda: "wrote" in lab.start(*export).finish(code=None))
+    predict = lab.start("predict", job.run, out := lab.fresh("rows", ".npy"), "--epoch", 5)
+    predict.wait_for("its end", lambda: predict.poll() is not None)
+    predict.finish()
+    assert out.stat().st_size
+
+
 def test_machines_that_lose_their_epochs_after_a_predict_vouch_for_no_earlier_one(lab):
     job = job_by_hand(lab, 3)
     train = lab.start("train", job)

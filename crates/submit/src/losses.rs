@@ -9,7 +9,7 @@ use stratum_cluster::assignment::Assignment;
 use stratum_cluster::run_folder::RAY;
 use stratum_job::{Job, Launcher};
 use stratum_protocol::monitor::Event;
-use stratum_protocol::{Heartbeat, Leave, Location, Machine, Remedy, RunSpec, listed};
+use stratum_protocol::{Epoch, Heartbeat, Leave, Location, Machine, Remedy, RunSpec, listed};
 
 use crate::session::Session;
 
@@ -21,6 +21,8 @@ pub struct Losses {
     pub leave: Option<Leave>,
     /// Whether no epoch can have been saved that the log has not been told of.
     pub knows_latest: bool,
+    /// For a command that does not write the log: the last epoch there that the machines have, or can be given.
+    pub floor: Epoch,
     has_told_of_one_host: bool,
     has_told_of_one_rack: bool,
 }
@@ -32,6 +34,7 @@ impl Losses {
             gone: filed.iter().flat_map(|it| it.spec.gone.clone()).collect(),
             leave: None,
             knows_latest: false,
+            floor: 0,
             // An emulated run says so when it starts.
             has_told_of_one_host: job.cluster.launcher == Launcher::Local,
             has_told_of_one_rack: false,

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use stratum_base::timeouts::{ERRAND_STALL, HEARTBEAT, RECONNECT, REPLACE_AFTER};
 use stratum_base::{NodeId, bad_input};
 use stratum_cluster::assignment::{Assignment, Subject};
+use stratum_cluster::disk::{last_recorded, store_at};
 use stratum_cluster::events::{self, Log};
 use stratum_cluster::net::{Client, Query};
 use stratum_cluster::parts::Part;
@@ -114,8 +115,11 @@ pub fn borrow_machines<'a>(
             session.complete_backup()?;
         }
         assignment = found.assignment.unwrap_or(assignment);
-        let announced = Some(session.folder.announced()?).filter(|&epoch| epoch > 0);
-        assignment.spec.reported = assignment.spec.reported.max(announced);
+        // An older epoch serves a pass though the later ones are lost, so it must not wait for those.
+        let known = session.statuses.values().map(|it| it.heartbeat.stored.known.saturating_sub(1)).max();
+        let stores = session.folder.stores().into_iter().map(|(_, path)| store_at(path));
+        let recorded = stores.fold(known.unwrap_or(0), |last, it| last_recorded(&it, last, false).0);
+        session.losses.floor = session.folder.announced()?.min(recorded);
         if found.is_live {
             session.readdress(&mut assignment);
         }

@@ -345,11 +345,7 @@ impl<'a> Session<'a> {
         let highest = self.highest_heard().max(assignment.spec.id).max(self.assignment_id());
         assignment.spec.id = self.ids.next(highest);
         (assignment.spec.origin, assignment.issued_for) = (None, None);
-        // A command with no log, such as `predict`, has put the folder's word into the run's own assignment.
-        assignment.spec.reported = match self.log {
-            Some(_) => Some(self.told().epoch).filter(|&epoch| epoch > 0),
-            None => assignment.standing().spec.reported,
-        };
+        assignment.spec.reported = Some(self.told().epoch.max(self.losses.floor)).filter(|&epoch| epoch > 0);
         assignment.verdicts.clone_from(&self.verdicts);
         assignment.is_farewell = self.is_farewell;
         self.stamp_losses(&mut assignment.spec);

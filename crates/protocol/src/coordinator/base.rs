@@ -38,7 +38,6 @@ impl Coordinator {
         self.run.saved = self.run.saved.or_else(|| (1..known).rev().find(|&epoch| self.is_durable(epoch)));
         match self.run.saved.filter(|&saved| saved >= known) {
             Some(_) if self.spec.goal == Goal::Rest => None,
-            Some(_) if matches!(self.spec.goal, Goal::Predict(epoch) if epoch < known) => Some(()),
             Some(lost) if !self.may_go_back(lost) => self.miss(lost),
             Some(lost) => {
                 self.run.rollback.get_or_insert(Rollback { lost, base: known.saturating_sub(1) });

@@ -611,6 +611,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Sound copies were logged as repaired](bug-sound-copies-logged-as-repaired.md)
 - [Sound modules were refused](bug-sound-modules-refused.md)
 - [Spare tiles were given up after ten tries](bug-spare-tiles-given-up.md)
+- [`status` went back after machines that were once named as gone had trained on](bug-gone-machines-that-came-back.md)
 - [Tests rested on how fast a busy host measured](bug-tests-rested-on-measured-speeds.md)
 - [The agents of a Slurm prediction trained the run on](bug-slurm-pass-trains-on.md)
 - [The areas of links depended on the vertices' order, and on `eval_negatives`](bug-link-areas-follow-vertex-order.md)
@@ -638,6 +639,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Three more ways to lose an import's work](bug-import-deletes-sound-work.md)
 - [Two cases of wrong rates under a scheduler](bug-scheduled-rates.md)
 - [Two imports to one prefix ruined each other](bug-two-imports-one-prefix.md)
+- [Two machines that came back together ran their old etcd, and never asked the one that they joined](bug-returning-pair-runs-its-old-etcd.md)
 - [Two notices took etcd's quorum](bug-notices-take-the-quorum.md)
 - [Two places in a bucket shared one local folder](bug-prefixes-share-a-folder.md)
 - [Under Ray a new `scratch` was ignored, and the run was later called lost](bug-ray-ignores-a-new-scratch.md)

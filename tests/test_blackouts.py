@@ -144,3 +144,40 @@ def test_machines_that_lose_their_epochs_after_a_predict_vouch_for_no_earlier_on
         return re.search(r'"epoch": ?(\d+)', asking.finish(code=None))
 
     assert int(wait_until("an answer", answer)[1]) == 6
+
+
+def test_machines_that_come_back_to_their_old_etcd_still_ask_the_machine_that_they_join(lab):
+    underway = Underway(lab, job := job_by_hand(lab))
+    old = join(lab, job, underway.train, "ab")
+    underway.save_more()
+    underway.interrupt()
+    end(*old)
+    underway = Underway(lab, job, "--gone", "a,b")
+    new = join(lab, job, underway.train, "cd")
+    underway.save_more(30)
+    underway.train.kill()
+    end(*new)
+
+    def has_coordinator() -> bool:
+        return any(
+            "coordinator" in (it.as_dict(["cmdline"])["cmdline"] or []) for it in lab.processes()
+        )
+
+    def start(name: str) -> None:
+        place = ["--credentials", job.run.folder / "credentials", "--dir", name, "--name", name]
+        port = job.run.address_of("agent", name).rpartition(":")[2]
+        lab.start("agent", "--join", job.run.address_of("agent", "c"), *place, "--port", port)
+
+    wait_until("the end of the last coordinator", lambda: not has_coordinator())
+    for name in "ab":
+        start(name)
+    wait_until("their own coordinator", has_coordinator)
+    time.sleep(3)
+    for name in "cd":
+        start(name)
+
+    def records(name: str) -> int:
+        return len(next(lab.folder.glob(f"{name}/*/ledger")).read_bytes().splitlines())
+
+    goal = records("c")
+    wait_until("their catching up", lambda: min(map(records, "ab")) >= goal)

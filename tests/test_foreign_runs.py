@@ -17,6 +17,7 @@ from harness import Run, grid, rewrite, wait_until
 from sites import Site
 from test_backup import status_once_known
 from test_from import successor
+from test_passes import end, job_by_hand, join
 
 
 @pytest.fixture
@@ -268,3 +269,25 @@ def test_an_upgrade_in_place_does_not_reach_a_run_that_is_under_way(lab, job):
     assert not (build / "started").exists()
     underway.interrupt()
     shutil.rmtree(build)
+
+
+def test_holders_of_the_latest_epoch_are_missed_though_they_were_once_named_as_gone(lab):
+    """The assignment is as it stays if they come back while `train` is detached."""
+    underway = Underway(lab, job := job_by_hand(lab))
+    agents = join(lab, job, underway.train, "ab")
+    underway.save_more()
+    [spare] = join(lab, job, underway.train, "c")
+    underway.wait_for("its records", lambda: any(lab.folder.glob("c/*/ledger")))
+    underway.save_more()
+    underway.train.kill()
+    await_status(lab, job.run.latest_epoch() + 50, job.run)
+    end(spare, *agents)
+
+    def name_as_gone(assignment: dict) -> None:
+        assignment["spec"]["gone"] = ["a", "b"]
+
+    edit_assignment(job.run, name_as_gone)
+    forge_assignment(lab, "c", name_as_gone)
+    spare = lab.spawn(*spare.args, "--port", job.run.address_of("agent", "c").rpartition(":")[2])
+    spare.wait_for("its port", lambda: "listens at" in spare.log.read_text())
+    assert "a and b cannot be reached" in lab.stratum("status", job.run, code=1).stderr

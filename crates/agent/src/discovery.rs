@@ -65,15 +65,17 @@ impl Discovery {
         }
     }
 
-    /// Now and then asks a machine that holds no lease. It may have gone over to a new etcd, and then so does this one.
+    /// Now and then asks a machine that holds no lease, or the one that it joins. It may have gone over to a new etcd, and then so does this one.
     pub fn ask_an_absentee(&mut self, now: Time, own: AssignmentId) {
         if self.unanswered < MOST_AT_ONCE / 2 && self.has_waited(now, SILENCE) {
             let (roster, present) =
                 (lock(&self.context.roster).clone(), self.context.etcd.state().registrations.clone());
-            let absent =
-                Vec::from_iter(roster.contacts().iter().filter(|(name, _)| !present.contains_key(name)));
-            match fastrand::choice(absent) {
-                Some((_, contact)) => self.ask(now, contact.address, own),
+            let absent = roster.contacts().iter().filter(|(name, _)| !present.contains_key(name));
+            // The run may have gone on with machines that no roster here has.
+            let joined = Some(self.context.join_address)
+                .filter(|&address| present.values().all(|it| it.contact.address != address));
+            match fastrand::choice(Vec::from_iter(absent.map(|(_, it)| it.address).chain(joined))) {
+                Some(address) => self.ask(now, address, own),
                 None => self.asked_at = Some(now),
             }
         }

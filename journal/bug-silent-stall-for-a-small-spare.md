@@ -9,6 +9,9 @@
 **Fix.** A spare's probe is at least as large as the new copy that it refused (`crates/protocol/src/agent/storage.rs`). The error then lasts, and the stall names the full disk.
 A worker's probe is unchanged: its share can shrink again, and the larger probe would then keep it out for no reason.
 
-**Cost.** A full spare writes and removes a larger file twice a second.
+The testing of that fix left a spare room for just one copy. Two fetches at once were both refused, the probe of one passed, and `status` said `training` for 10 to 20 s at a time. So the probe is as large as all that were refused together.
+With that the tester's script told the stall within 4 s, in 4 runs of 4.
 
-**Test.** `test_a_stall_for_such_a_spare_in_the_only_other_rack_is_told`. Its first form let etcd's files take the room, which the agent missed once in eight runs, so it now puts a file there.
+**Cost.** A full spare writes and removes a larger file twice a second. It takes copies again only once it has room for all that it refused.
+
+**Tests.** `a_spare_is_probed_for_all_the_copies_that_it_has_refused_together`, and `test_a_stall_for_such_a_spare_in_the_only_other_rack_is_told`. The latter's first form let etcd's files take the room, which the agent missed once in eight runs, so it now puts a file there.

@@ -155,7 +155,7 @@ impl DiskWork {
                 store.pulse();
                 Ok(())
             }
-            Self::Probe(bytes) => store.probe(*bytes).map_err(Failure::Disk),
+            Self::Probe(copies, bytes) => store.probe(*copies, *bytes).map_err(Failure::Disk),
         };
         match outcome {
             Ok(()) => DiskEvent::Done(self),

@@ -463,7 +463,7 @@ impl Agent {
                 Some(Phase::Running { base, released })
                     if base < released && self.commit_log().next_epoch() == released + 1
             ),
-            DiskWork::CheckRecords(..) | DiskWork::CheckLocal(_) | DiskWork::Probe(_) | DiskWork::Pulse => {
+            DiskWork::CheckRecords(..) | DiskWork::CheckLocal(_) | DiskWork::Probe(..) | DiskWork::Pulse => {
                 false
             }
             _ => true,

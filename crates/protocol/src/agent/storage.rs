@@ -60,8 +60,8 @@ pub enum DiskWork {
     DiscardLocal(Epoch),
     /// Reads this many records back, and asks these machines for any that are missing.
     CheckRecords(u64, Vec<Machine>),
-    /// Finds out whether a disk that has refused a write has room for a copy again, of at least so many bytes.
-    Probe(u64),
+    /// Finds out whether a disk that has refused a write has room for so many copies again, each of at least so many bytes.
+    Probe(usize, u64),
     /// Syncs a byte, as the disk's sign of life.
     Pulse,
 }
@@ -139,8 +139,8 @@ pub(super) struct Storage {
     scrub_at: Time,
     /// Since when the disk refuses writes, and why.
     error: Option<(Time, String)>,
-    /// The size of the new epoch's copy that it has refused since then.
-    refused_bytes: u64,
+    /// How many copies it has refused since then, and the size of the largest that is known.
+    refused: (usize, u64),
     /// When the next pulse or probe is due, or when the one under way began.
     pulse_at: Time,
     is_pulsing: bool,
@@ -185,7 +185,7 @@ impl Storage {
             scrub_began: None,
             scrub_at: now + SCRUB_REST,
             error,
-            refused_bytes: 0,
+            refused: (0, 0),
             pulse_at: now,
             is_pulsing: false,
             excused: Duration::ZERO,
@@ -268,7 +268,8 @@ impl Storage {
             }
             // A spare may have no copy to go by. A worker's share may shrink again, so it goes by those that it has.
             let is_spare = directive.is_some_and(|it| !it.run.placement.contains(&self.machine));
-            let probe = DiskWork::Probe(if is_spare { self.refused_bytes } else { 0 });
+            let (copies, bytes) = if is_spare { self.refused } else { (0, 0) };
+            let probe = DiskWork::Probe(copies.max(1), bytes);
             work.push(Work::Disk(if self.error.is_some() { probe } else { DiskWork::Pulse }));
         }
         if self.error.is_none() {
@@ -466,9 +467,9 @@ impl Storage {
                 self.given_up
                     .retain(|&it| self.log.commit_log.latest().is_some_and(|latest| latest.keeps(it)));
             }
-            DiskEvent::Done(task @ (DiskWork::Probe(_) | DiskWork::Pulse)) => {
+            DiskEvent::Done(task @ (DiskWork::Probe(..) | DiskWork::Pulse)) => {
                 if task != DiskWork::Pulse {
-                    (self.error, self.refused_bytes) = (None, 0);
+                    (self.error, self.refused) = (None, (0, 0));
                 }
                 (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false);
             }
@@ -515,7 +516,7 @@ impl Storage {
             DiskEvent::Refused(task, why) => {
                 self.error = Some((self.error.take().map_or(now, |(since, _)| since), why));
                 if let Some(DiskWork::Fetch(_, source, _)) = &task {
-                    self.refused_bytes = self.refused_bytes.max(source.new_bytes());
+                    self.refused = (self.refused.0 + 1, self.refused.1.max(source.new_bytes()));
                 }
                 task.inspect(|task| self.abandon(now, task));
             }
@@ -568,7 +569,7 @@ impl Storage {
             DiskWork::KeepLocal(ref local, ..) => self.local.abandon(now, local.epoch),
             DiskWork::Gather(_) => self.gatherer.settle(now, None),
             DiskWork::List => self.is_listing = false,
-            DiskWork::Probe(_) => (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false),
+            DiskWork::Probe(..) => (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false),
             _ => {}
         }
     }
@@ -604,4 +605,20 @@ impl Storage {
             synced: self.log.synced(),
         }
     }
+}
+
+/// Each may fit by itself. A probe of one would then clear the error, and hide that saving stands still.
+#[test]
+fn a_spare_is_probed_for_all_the_copies_that_it_has_refused_together() {
+    use crate::store::Checksum;
+
+    let mut storage = Storage::new(Time::ZERO, "spare".into(), Contents::default());
+    let new = Source::Outboxes(vec![("a".into(), stratum_base::NodeId(0), Checksum::of(&[0; 100]))]);
+    for (epoch, source) in [(7, new), (3, Source::Copies(vec!["a".into()]))] {
+        let fetch = DiskWork::Fetch(epoch, source, 1);
+        storage.on(Time::ZERO, DiskEvent::Refused(Some(fetch), "no space".into()));
+    }
+    let mut work = Vec::new();
+    storage.decide(Time::ZERO, Some(&Directive::default()), &mut work);
+    assert!(work.iter().any(|it| matches!(it, Work::Disk(DiskWork::Probe(2, 100)))));
 }

@@ -421,11 +421,11 @@ impl<D: Disk> Store<D> {
         let _ = self.0.write(PULSE_FILE, b".").and_then(|()| self.0.sync(PULSE_FILE));
     }
 
-    /// Finds out whether the disk takes one more copy: as large as the newest, as its newest local shards, and as `least_bytes`.
-    pub fn probe(&self, least_bytes: u64) -> io::Result<()> {
+    /// Finds out whether the disk takes more `copies`, each as large as the newest, as its newest local shards, and as `least_bytes`.
+    pub fn probe(&self, copies: usize, least_bytes: u64) -> io::Result<()> {
         let newest = self.epochs().into_iter().rev().find_map(|epoch| self.manifest(epoch).ok());
         let bytes = newest.map_or(1, |manifest| manifest.bytes()).max(self.newest_local_bytes());
-        let bytes = bytes.max(least_bytes as usize);
+        let bytes = copies * bytes.max(least_bytes as usize);
         let piece = vec![0xff; bytes.min(PIECE_BYTES)];
         let write = || {
             self.0.write("probe", &piece)?;

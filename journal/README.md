@@ -625,6 +625,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [The last machine to be shut down takes etcd with it](bug-last-machine-takes-etcd.md)
 - [A leaver counted on the vote of a `train` that had just ended](bug-leaver-counts-on-a-dead-member.md)
 - [A leaver took an epoch's third holder with it while the only successor hung (open)](bug-leaver-takes-the-third-holder.md)
+- [Machines that joined during an election stalled a detached run for good](bug-newcomers-outvote-the-witnesses.md)
 - [An old disk from when etcd had one member ran a second etcd](bug-old-disk-runs-a-second-etcd.md)
 - [After a blackout, a member of etcd may vote from an old disk](old-members-after-a-blackout.md)
 - [The loss of Ray's head ended `train`, and no stall was logged](bug-ray-head-loss-ends-train.md)

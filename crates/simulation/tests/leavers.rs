@@ -69,3 +69,17 @@ fn a_leaver_may_be_back_beyond_a_cut_and_so_counts_against_a_new_etcd() -> Outco
     assert!(!world.found_new_etcd(&[3, 4, 5], &[]));
     Ok(())
 }
+
+/// A coordinator is told of all who are in etcd when it starts, so it cannot tell them from spares that have lost their disks.
+#[test]
+fn newcomers_that_join_during_an_election_do_not_outvote_the_machines_that_have_run_throughout() -> Outcome {
+    let mut world = deserted(&[], Duration::ZERO, 0)?;
+    world.run(STALL_DEADLINE)?;
+    world.strike(PowerLoss(world.elected().ok_or("nobody is elected")?));
+    world.run(HEARTBEAT)?;
+    [3, 4].into_iter().for_each(|host| world.heal(EmptyDisk(host)));
+    let before = world.committed();
+    world.run(3 * REPLACE_AFTER)?;
+    assert!(world.committed() > before + 10, "{:?}", world.status());
+    Ok(())
+}

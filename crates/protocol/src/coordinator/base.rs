@@ -51,10 +51,16 @@ impl Coordinator {
     /// takes all that have slots and have not left with notice, or more than have restarted, even with an empty disk.
     /// Nor do they speak for silent machines that could have gone on without them, if they are one alone, or if
     /// neither etcd nor a log would know of that.
+    ///
+    /// An empty machine with no slot may be new. Against several whom etcd bears out, it weighs no more than a silent one.
     pub(super) fn has_witnesses(&self) -> bool {
         let is_witness = |machine| self.detector.get(machine).is_some_and(|it| it.knows_latest);
         let witnesses = self.detector.present().filter(|(_, it)| it.knows_latest).count();
-        let is_named = |machine| self.spec.machines.contains(machine) || self.spec.others.contains(machine);
+        let are_borne_out = witnesses > 1 && !self.has_etcd_lost_commits() && !self.awaits_backup();
+        let is_named = |machine| {
+            let may_be_new = are_borne_out && !self.run.placement.contains(machine);
+            self.spec.machines.contains(machine) || (self.spec.others.contains(machine) && !may_be_new)
+        };
         let restarted = self
             .detector
             .present()
@@ -70,11 +76,16 @@ impl Coordinator {
     }
 
     /// Whether silent machines may have saved epochs of which nothing here would know: no log is heard, and etcd
-    /// has lost commits, as it has fewer than a machine knows. Or the backup is about to tell.
+    /// has lost commits. Or the backup is about to tell.
     pub(super) fn is_blind(&self) -> bool {
+        ((self.has_etcd_lost_commits() && !self.has_log()) || self.awaits_backup())
+            && self.could_have_gone_on()
+    }
+
+    /// Whether it has fewer than a machine knows.
+    fn has_etcd_lost_commits(&self) -> bool {
         let known = self.detector.present().map(|(_, it)| it.stored.known);
-        let known = known.fold(self.commit_log.next_epoch(), Epoch::max);
-        ((known > self.known_to_etcd && !self.has_log()) || self.awaits_backup()) && self.could_have_gone_on()
+        known.fold(self.commit_log.next_epoch(), Epoch::max) > self.known_to_etcd
     }
 
     fn awaits_backup(&self) -> bool {
@@ -350,4 +361,22 @@ fn nor_do_several_beside_an_empty_etcd() {
         assert!(is_believed(heard, true));
         assert!(!is_believed(heard, false), "{heard:?}");
     }
+}
+
+#[test]
+fn empty_spares_outvote_witnesses_unless_those_are_several_and_etcd_bears_them_out() {
+    let is_believed = |witnesses: &str, known_to_etcd| {
+        let names = |names: &str| Vec::from_iter(names.split(' ').map(Machine::from));
+        let (machines, others) = (names("a b c"), names("d e"));
+        let spec =
+            crate::RunSpec { slots: vec![Vec::new(); 3], machines, others, copies: 2, ..Default::default() };
+        let mut coordinator = Coordinator::new(crate::Time::ZERO, "a".into(), 1, spec);
+        (coordinator.now, coordinator.known_to_etcd) = (SILENCE, known_to_etcd);
+        let stored = crate::Stored { known: 5, ..Default::default() };
+        let witness = Heartbeat { knows_latest: true, stored, ..Heartbeat::default() };
+        names(witnesses).iter().for_each(|it| coordinator.hear(SILENCE, it, witness.clone()));
+        names("d e").iter().for_each(|it| coordinator.hear(SILENCE, it, Heartbeat::default()));
+        coordinator.has_witnesses()
+    };
+    assert_eq!([is_believed("a b", 5), is_believed("a b", 4), is_believed("a", 5)], [true, false, false]);
 }

@@ -11,3 +11,5 @@
 **Cost.** One look at each store.
 
 **Test.** `test_a_copy_of_hard_links_trains_apart_from_its_original` in `tests/test_identity.py`.
+
+**Still open.** Links that are made while the run trains come after that look, so that copy follows the logs. The original is sound.

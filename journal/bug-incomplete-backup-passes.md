@@ -12,3 +12,5 @@ The backup of a run that has not finished may skip epochs, as before.
 **Cost.** None in requests, but for one early index.
 
 **Test.** `test_a_backup_that_has_yet_to_get_older_epochs_does_not_pass` in `tests/test_backup_slow.py`.
+
+**Tried again.** The testing of this fix found that a backup now fails for good if it lacks an epoch that its run has lost too. The run's own `verify` always did, and the backup cannot know, so that stays.

@@ -8,6 +8,8 @@
 
 **Fix.** Machines that are to train on get only what their job keeps.
 
-**Cost.** Until the next epoch is saved, `verify` misses the others on the machines. The run's folder still has them.
+**Tried again.** The testing of this fix found that `verify` missed the others until the next save. It now lets them go by the same rule (`test_verify_misses_no_epoch_that_a_lower_keep_epochs_has_let_go` in `tests/test_backup_claims.py`).
+
+**Still open.** A run that has finished keeps what it did, so it and a prediction still hand all over. The plan would have to count those. No fix was tried.
 
 **Test.** `machines_that_train_on_get_no_more_epochs_than_their_job_keeps` in `crates/submit/src/restore.rs`.

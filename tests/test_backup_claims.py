@@ -277,3 +277,14 @@ def test_nothing_waits_for_an_epoch_that_a_restore_has_given_up(lab: Lab) -> Non
 def test_a_restore_on_machines_with_other_names_makes_epoch_0_again(lab: Lab) -> None:
     job, _ = restore_on_machines(lab, without=0)
     lab.export(job.run, "--epoch", 0)
+
+
+def test_verify_misses_no_epoch_that_a_lower_keep_epochs_has_let_go(lab: Lab) -> None:
+    lab.train(job := job_with(lab, lab.fresh("backup"), keep_epochs="all", eval_every=0))
+    shutil.rmtree(job.run)
+    job.update(training={"keep_epochs": 2, "epochs": 10**9, "save_every": 10**9})
+    train = lab.start("train", job, "--redo-lost-epochs")
+    train.wait_for("the nodes", lambda: job.run.events("node_started"))
+    copies = [job.run.folder / f"machines/{it}/epochs" for it in ("m0", "m1")]
+    wait_until("`verify` to pass", lambda: lab.start("verify", job.run).wait() == 0, 60)
+    assert not any((it / "000003").exists() for it in copies)

@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use stratum_base::timeouts::STORE_SCAN;
-use stratum_cluster::assignment::Subject;
+use stratum_cluster::assignment::{Subject, training};
 use stratum_cluster::net::Query;
 use stratum_cluster::run_folder::JOB;
 use stratum_job::{Job, Launcher};
+use stratum_protocol::backup::keeping;
 use stratum_protocol::saved::Saved;
 use stratum_protocol::store::{Contents, LocalState};
 use stratum_protocol::{Epoch, Machine, Pieces, Record, Source, listed};
@@ -106,7 +107,17 @@ fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>
         let is_a_gap = best != Some(*epoch) && restored.is_some_and(|it| it.has_given_up(*epoch));
         good.is_empty() && bad.is_empty() && (is_a_gap || never_had.contains(epoch))
     };
-    let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch) && !is_given_up(it);
+    // New machines get only what a lower `keep_epochs` keeps, though no record says so until the next is saved.
+    let going_on =
+        commit_log.get(saved).zip(subject.map(|it| training(&it.job))).filter(|(last, it)| !last.ends(it));
+    let asked = going_on.map(|(last, training)| {
+        let recorded = commit_log.since(0).iter().map(|it| it.epoch).collect();
+        keeping(&Record { kept_from: saved, ..last.clone() }, training.keep, &recorded)
+    });
+    let is_let_go = |it: &Finding| {
+        it.bad.is_empty() && promise.lacking(it) > 0 && asked.is_some_and(|asked| !asked.keeps(it.epoch))
+    };
+    let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch) && !is_given_up(it) && !is_let_go(it);
     let stands_in = |it: &Finding| {
         (saved..=saved_by_now).contains(&it.epoch) && !keeps(saved) && promise.lacking(it) == 0
     };

@@ -137,7 +137,7 @@ pub fn check_is_not_shared(folder: &RunFolder, location: &str) -> Result<()> {
 fn refuse_copy(folder: &RunFolder, original: &Path, location: &str) -> Result<()> {
     bad_input!(
         "{} is a copy of the run in {}, and {location} is the backup of that one; give the copy another `backup`, or \
-         add `{REDO}` to take this one over",
+         add `{REDO}` to take this one over, if it has an epoch",
         folder.0.display(),
         original.display()
     )

@@ -213,72 +213,46 @@ fn the_last_heir_stays_until_its_own_notice_is_known() {
     assert_eq!([dismissed("ab"), dismissed("abc")], [[false; 3], [true; 3]]);
 }
 
-/// The leaver's nodes train on, and a third copy of the newest epoch may always be on its way.
-#[test]
-fn a_leaver_does_not_wait_for_the_third_copy_of_every_new_epoch() {
+/// Whether the leaver a is let go within 20 epochs, of which b and c have the copies, and d may be fetching a third.
+#[cfg(test)]
+fn is_let_go(workers: &[&str], with_local_shards: &str, has_third_copies_under_way: bool) -> bool {
     use crate::store::{Checksum, LocalShards, LocalState};
     use crate::{Record, RunSpec, Source, Stored, Tasks, Time};
 
-    let is_let_go = |has_third_copies_under_way: bool| {
-        let spec = RunSpec { copies: 2, ..RunSpec::default() };
-        let (mut coordinator, mut records) = (Coordinator::new(Time::ZERO, "b".into(), 1, spec), Vec::new());
-        coordinator.stored = Some(None);
-        (0..20).any(|epoch| {
-            let (keeping, facts) = Default::default();
-            records.push(Record::after(records.last(), &keeping, "w".into(), Vec::new(), facts));
-            for name in ["a", "b", "c", "d"] {
-                let mut stored = Stored { known: epoch + 1, synced: epoch + 1, ..Stored::default() };
-                let whole = Checksum::of(b"w");
-                let local = LocalShards { epoch, stages: 1, whole, shards: [(0, whole)].into() };
-                stored.local.extend((name == "a").then_some((epoch, LocalState::Good(local))));
-                stored.copies.extend(["b", "c"].contains(&name).then_some(epoch));
-                let (run, records) = (Some(coordinator.run.clone().into()), records.clone());
-                let heartbeat =
-                    Heartbeat { run, is_leaving: name == "a", stored, records, ..Heartbeat::default() };
-                coordinator.hear(Time::ZERO, &name.into(), heartbeat);
-            }
-            let third = has_third_copies_under_way.then(|| (epoch, Source::Copies(vec!["b".into()])));
-            coordinator.tasks.insert("d".into(), Tasks { fetch: Vec::from_iter(third), ..Tasks::default() });
-            coordinator.note_notices();
-            coordinator.dismissals()(&"a".into())
-        })
-    };
-    assert!(is_let_go(false));
-    assert!(is_let_go(true), "it is never let go");
+    let (slots, machines) = (vec![Vec::new(); workers.len()], workers.iter().map(|&it| it.into()).collect());
+    let spec = RunSpec { copies: 2, slots, machines, ..RunSpec::default() };
+    let (mut coordinator, mut records) = (Coordinator::new(Time::ZERO, "b".into(), 1, spec), Vec::new());
+    coordinator.stored = Some(None);
+    (0..20).any(|epoch| {
+        let (keeping, facts) = Default::default();
+        records.push(Record::after(records.last(), &keeping, "w".into(), Vec::new(), facts));
+        for name in ["a", "b", "c", "d"] {
+            let mut stored = Stored { known: epoch + 1, synced: epoch + 1, ..Stored::default() };
+            let whole = Checksum::of(b"w");
+            let local = LocalShards { epoch, stages: 1, whole, shards: [(0, whole)].into() };
+            stored.local.extend(with_local_shards.contains(name).then_some((epoch, LocalState::Good(local))));
+            stored.copies.extend("bc".contains(name).then_some(epoch));
+            let (run, records) = (Some(coordinator.run.clone().into()), records.clone());
+            let heartbeat =
+                Heartbeat { run, is_leaving: name == "a", stored, records, ..Heartbeat::default() };
+            coordinator.hear(Time::ZERO, &name.into(), heartbeat);
+        }
+        let third = has_third_copies_under_way.then(|| (epoch, Source::Copies(vec!["b".into()])));
+        coordinator.tasks.insert("d".into(), Tasks { fetch: Vec::from_iter(third), ..Tasks::default() });
+        coordinator.note_notices();
+        coordinator.domains = coordinator.find_domains();
+        coordinator.dismissals()(&"a".into())
+    })
+}
+
+/// The leaver's nodes train on, and a third copy of the newest epoch may always be on its way.
+#[test]
+fn a_leaver_does_not_wait_for_the_third_copy_of_every_new_epoch() {
+    assert!(is_let_go(&[], "a", false));
+    assert!(is_let_go(&[], "a", true), "it is never let go");
 }
 
 #[test]
 fn it_waits_for_a_third_copy_only_while_its_own_local_shards_stand_in_for_that() {
-    use crate::store::{Checksum, LocalShards, LocalState};
-    use crate::{Record, RunSpec, Source, Stored, Tasks, Time};
-
-    let is_let_go = |with_local_shards: &str| {
-        let machines = Vec::from(["a", "b", "c", "d"].map(Machine::from));
-        let spec = RunSpec { copies: 2, slots: vec![Vec::new(); 4], machines, ..RunSpec::default() };
-        let (mut coordinator, mut records) = (Coordinator::new(Time::ZERO, "b".into(), 1, spec), Vec::new());
-        coordinator.stored = Some(None);
-        (0..20).any(|epoch| {
-            let (keeping, facts) = Default::default();
-            records.push(Record::after(records.last(), &keeping, "w".into(), Vec::new(), facts));
-            for name in ["a", "b", "c", "d"] {
-                let mut stored = Stored { known: epoch + 1, synced: epoch + 1, ..Stored::default() };
-                let whole = Checksum::of(b"w");
-                let local = LocalShards { epoch, stages: 1, whole, shards: [(0, whole)].into() };
-                stored
-                    .local
-                    .extend(with_local_shards.contains(name).then_some((epoch, LocalState::Good(local))));
-                stored.copies.extend("bc".contains(name).then_some(epoch));
-                let (run, records) = (Some(coordinator.run.clone().into()), records.clone());
-                let heartbeat =
-                    Heartbeat { run, is_leaving: name == "a", stored, records, ..Heartbeat::default() };
-                coordinator.hear(Time::ZERO, &name.into(), heartbeat);
-            }
-            let fetch = vec![(epoch, Source::Copies(vec!["b".into()]))];
-            coordinator.tasks.insert("d".into(), Tasks { fetch, ..Tasks::default() });
-            coordinator.note_notices();
-            coordinator.domains = coordinator.find_domains();
-            coordinator.dismissals()(&"a".into())
-        })
-    };
-    assert_eq!(["ad", "a", "ab"].map(is_let_go), [true, false, false]);
+    assert_eq!(["ad", "a", "ab"].map(|it| is_let_go(&["a", "b", "c", "d"], it, true)), [true, false, false]);
 }

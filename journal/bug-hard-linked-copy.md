@@ -12,4 +12,4 @@
 
 **Test.** `test_a_copy_of_hard_links_trains_apart_from_its_original` in `tests/test_identity.py`.
 
-**Still open.** Links that are made while the run trains come after that look, so that copy follows the logs. The original is sound.
+**Still open.** Links that are made while the run trains come after that look, so that copy follows the logs. The original is sound. `test_a_copy_of_hard_links_does_not_follow_a_run_that_trains`, beside the other, is expected to fail.

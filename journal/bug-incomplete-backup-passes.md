@@ -14,3 +14,4 @@ The backup of a run that has not finished may skip epochs, as before.
 **Test.** `test_a_backup_that_has_yet_to_get_older_epochs_does_not_pass` in `tests/test_backup_slow.py`.
 
 **Tried again.** The testing of this fix found that a backup now fails for good if it lacks an epoch that its run has lost too. The run's own `verify` always did, and the backup cannot know, so that stays.
+`test_a_backup_that_has_all_that_its_run_has_left_passes_or_is_warned_of` in `tests/test_backup_claims.py` is expected to fail. A restore by the third release has no test.

@@ -15,3 +15,5 @@
 **Test.** `test_a_run_that_is_copied_onto_a_longer_one_is_refused` in `tests/test_identity.py`. Beside it, `test_a_killed_run_that_is_copied_onto_a_longer_one_is_refused` is expected to fail.
 
 **Still open.** The testing of this fix found two more mixtures that pass: an old run that is as long and has `kept/`, and two runs of one job `--from` different runs. Holding each store's record of the log's last epoch to the log's own hash should catch the first. That was not tried.
+In the first, the store that answers first decides: 240 exports gave the old run's weights about 7 times in 10, so the test exports until it sees them, up to 100 times.
+Both, and a `train` that is really killed, are expected failures: `test_a_mixture_*` in `tests/test_identity.py`.

@@ -279,6 +279,21 @@ def test_a_restore_on_machines_with_other_names_makes_epoch_0_again(lab: Lab) ->
     lab.export(job.run, "--epoch", 0)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing notes the loss")
+def test_a_backup_that_has_all_that_its_run_has_left_passes_or_is_warned_of(lab: Lab) -> None:
+    training = {"keep_epochs": "all", "eval_every": 0}
+    lab.train(job := lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 1)))
+    for copy in list(job.run.folder.glob("**/epochs/000003")):
+        shutil.rmtree(copy)
+    job.update(training={"epochs": 9, "backup": str(backup := lab.fresh("backup"))})
+    said = lab.stratum("train", job).stderr
+    assert set(epochs_in(backup)) >= {1, 2, *range(4, 10)}
+    found = (verify := lab.start("verify", backup)).finish(None)
+    if "lacks kept epoch 3" in found and "the backup" not in said:
+        pytest.fail("`verify` asks for a `train` that has ended with no word of it")
+    assert verify.returncode == 0 or "the backup" in said, found
+
+
 def test_verify_misses_no_epoch_that_a_lower_keep_epochs_has_let_go(lab: Lab) -> None:
     lab.train(job := job_with(lab, lab.fresh("backup"), keep_epochs="all", eval_every=0))
     shutil.rmtree(job.run)

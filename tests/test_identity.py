@@ -9,12 +9,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
+from safetensors.numpy import load_file
 from torch_geometric.nn import GraphSAGE
 
 import graphs
 import stratum
 from faults import status
-from harness import Lab, Run, grid, held_port, kill_with_descendants, wait_until
+from harness import Job, Lab, Run, grid, held_port, kill_with_descendants, wait_until
 from sites import MANUAL
 from stratum._job_file import drafted
 from table_files import import_with_ids
@@ -85,6 +86,56 @@ def test_a_killed_run_that_is_copied_onto_a_longer_one_is_refused(lab: Lab) -> N
         pytest.fail("it gives the other run's weights")
 
 
+def fail_if_a_mixture_gives_the_old_weights(lab: Lab, old: Job, new: Job) -> None:
+    """Copies one run onto the copy of another. `export` may refuse that, or give the new run's."""
+    own, others, mixed = lab.export(new.run), lab.export(old.run), lab.fresh("mixed")
+    assert any((own[name] != others[name]).any() for name in own)
+    for job in (old, new):
+        lab.run("cp", "-aT", job.run, mixed)
+    # Where the stores differ on an epoch, the first to answer wins: the old run's 7 times in 10.
+    for _ in range(100):
+        if code_of(lab, "export", mixed, out := lab.fresh("weights", ".safetensors")) != 0:
+            continue
+        given = load_file(out)
+        if all((given[name] == others[name]).all() for name in others):
+            pytest.fail("it gives the other run's weights")
+        np.testing.assert_equal(given, own)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the log's hash is not held")
+def test_a_mixture_with_as_long_a_run_of_real_machines_gives_no_other_weights(lab: Lab) -> None:
+    lab.train(new := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    old = successor(lab, new, 6, optimizer={"lr": 0.001}, cluster=MANUAL)
+    agents = join(lab, old, train := lab.start("train", old), "ab")
+    train.finish()
+    end(*agents)
+    fail_if_a_mixture_gives_the_old_weights(lab, old, new)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a job's id has no lineage")
+def test_a_mixture_of_one_job_from_two_runs_gives_no_other_weights(lab: Lab) -> None:
+    first = lab.job(lab.dataset(graphs.messy()), training={"epochs": 2}, **grid(2, 1))
+    second = successor(lab, first, 2, optimizer={"lr": 0.001})
+    old, new = successor(lab, first, 12), successor(lab, first, 6)
+    for job, origin in ((old, first), (new, second)):
+        lab.stratum("train", job, "--from", lab.train(origin))
+    fail_if_a_mixture_gives_the_old_weights(lab, old, new)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an upgrade looks the same")
+def test_a_mixture_whose_new_run_was_killed_gives_no_other_weights(lab: Lab) -> None:
+    lab.train(new := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    lab.train(old := successor(lab, new, 12, optimizer={"lr": 0.001}))
+    started = len(new.run.events("node_started"))
+    # It saves nothing more, so it is the shorter whenever it is killed.
+    train = lab.start("train", new.update(training={"epochs": 10**9, "save_every": 10**9}))
+    train.wait_for("a node", lambda: new.run.events("node_started")[started:])
+    train.kill()
+    train.wait()
+    lab.close()
+    fail_if_a_mixture_gives_the_old_weights(lab, old, new)
+
+
 @pytest.mark.parametrize("machines", [2, 3])
 def test_a_run_that_is_copied_onto_a_longer_one_is_refused(lab: Lab, machines: int) -> None:
     dataset, tables = lab.dataset(graphs.messy()), grid(machines, 1, machines=machines)
@@ -105,6 +156,20 @@ def test_a_copy_of_hard_links_trains_apart_from_its_original(lab: Lab) -> None:
     for run, epoch in ((job.run, 6), (copy.run, 12)):
         assert status(lab, run)["epoch"] == run.latest_epoch() == epoch
         lab.stratum("verify", run)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a start parts the logs")
+def test_a_copy_of_hard_links_does_not_follow_a_run_that_trains(lab: Lab) -> None:
+    job = lab.job(lab.dataset(graphs.messy()), training={"epochs": 1_000_000}, **grid(2, 1))
+    train = lab.start("train", job)
+    train.wait_for("an epoch", job.run.latest_epoch)
+    # `cp` complains of the files that the run removes meanwhile.
+    lab.spawn("cp", "-al", job.run, copy := Run(lab.fresh("copy"))).finish(None)
+    copied = copy.latest_epoch()
+    assert copied > 0
+    train.wait_for("more epochs", lambda: job.run.latest_epoch() > copied + 3)
+    if copy.latest_epoch() > copied + 3:
+        pytest.fail("the copy's log has epochs that were saved after it was made")
 
 
 def test_a_strangers_backup_and_folder_choose_no_place(lab: Lab) -> None:

@@ -11,5 +11,7 @@
 **Tried again.** The testing of this fix found that `verify` missed the others until the next save. It now lets them go by the same rule (`test_verify_misses_no_epoch_that_a_lower_keep_epochs_has_let_go` in `tests/test_backup_claims.py`).
 
 **Still open.** A run that has finished keeps what it did, so it and a prediction still hand all over. The plan would have to count those. No fix was tried.
+`test_a_finished_run_with_a_lower_keep_epochs_fits_its_new_disks_or_is_refused` in `tests/test_disks.py` is expected to fail. The prediction has no test.
+It fails once an older epoch is on a disk that cannot hold them all. Waiting for the full disk was tried: in 1 of 17 runs `train` ended first.
 
 **Test.** `machines_that_train_on_get_no_more_epochs_than_their_job_keeps` in `crates/submit/src/restore.rs`.

@@ -213,6 +213,29 @@ def test_the_runs_folder_holds_what_is_collected_however_often_it_resumes(lab, d
     assert "keep_epochs = 6" in train_on(lab, job, code=3, **folders)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the plan counts only two")
+def test_a_finished_run_with_a_lower_keep_epochs_fits_its_new_disks_or_is_refused(lab, disks):
+    # An epoch takes 9.5 MB, so a disk holds two with ease, and never all.
+    model = {"kind": "gcn", "num_layers": 3, "hidden_channels": 512}
+    training = {"epochs": 14, "eval_every": 0, "keep_epochs": "all", "backup": "backup"}
+    job = lab.job(lab.dataset(graphs.messy()), model=model, training=training, **grid(2, 1))
+    shutil.rmtree(lab.train(job))
+    folders = {name: disks.new(110e6) for name in "ab"}
+    job.update(training={"keep_epochs": 2}, cluster=MANUAL)
+    join(lab, job, train := lab.start("train", job, "--redo-lost-epochs"), **folders)
+
+    def older() -> list[Path]:
+        return [
+            it for disk in folders.values() for it in disks.seen(disk).glob("*/epochs/00000[1-9]")
+        ]
+
+    # The disks fill with these and their second copies, but `train` may end just before that.
+    wait_until("the end, or an older epoch", lambda: train.poll() is not None or older())
+    if older():
+        pytest.fail("disks that cannot hold all the epochs are handed those that no plan counted")
+    assert train.returncode in (0, 3), train.log.read_text()
+
+
 def endless_and_all_kept(lab: Lab, disks: Disks) -> Job:
     job = lab.job(dataset(lab), model=TABLE, training={"epochs": 5000, "keep_epochs": "all"})
     return disks.move(job, disks.new(500e6))

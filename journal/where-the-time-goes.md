@@ -65,7 +65,7 @@ The other 2.6 s are unevenness. The machine that waited least most often, in 49 
 
 ## Hard cases
 
-Each is one run on a host of that kind, with two epochs measured. Every run on the stand-in had the hash `70934b2b` at epoch 3. None stalled or hung, and no watched run passed a cap.
+Each is one run on a host of that kind, with two epochs measured. Every run on the stand-in had the hash `70934b2b` at epoch 3. None hung, and none in this table stalled or passed a cap.
 
 | case | an epoch, s | over the limit | long tails, s | computing | sending | waiting for a core | asleep | GB sent | `status`: typical, slowest 1%, ms | slowest save, ms |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -76,10 +76,11 @@ Each is one run on a host of that kind, with two epochs measured. Every run on t
 | only hubs join communities (`--mixing 0`), as 19 x 2 | 31.2 | 3.4 | 0.05 | 65 | 4 | 10 | 21 | 31 | 32, 82 | 206 |
 | **one machine held to one core** (`--slow m3`), once replanned | 50.9 | 5.9 | 0.09 | 52 | 14 | 18 | 16 | 194 | 33, 68 | 224 |
 
-- **Many machines is the worst case.** With four threads to a core, the shares there add up to at most 25% of work. The useful work stays the same: gathers and products take 839 core-seconds for 780.
+- **Many machines is the worst case.** Four machines share each core, so computing and sending cannot pass 25% there. The useful work stays the same: gathers and products take 839 core-seconds for 780.
   But TCP takes 590 for 110 and packing 331 for 119, though the bytes grow only 1.7 times. And 671 core-seconds are idle while threads queue for cores. A machine waits 83 s for peers, and the least in each exchange add up to 64 s.
-- **There, processes other than nodes take 825 core-seconds an epoch,** a fifth of the host. They are the agents, etcd, `train`, `status` and the script itself. Agents read 83 GB an epoch from the disk.
-  That fits their reading every stored copy again after 5 s of rest, to find rot. Separate machines would each bear a 128th of it.
+- **There, processes other than nodes take 825 core-seconds an epoch,** a fifth of the host. Most of that is Stratum's own. A run of `main_job.py`, which nothing profiled, took 117.7 s for its second epoch.
+  Over 40 s of it the nodes used 20.2 cores, the agents 3.5, etcd 0.7, `train` 0.6 and the coordinator 0.5. In the watched run, agents read 83 GB an epoch from the disk.
+  That fits their reading every stored copy again after 5 s of rest, to find rot. Separate machines would each bear a 128th of the agents' part.
 - **With no communities** the gathers take 753 core-seconds for 421, and sending 437 for 229. The four hubs of a million neighbours are in every case, and make no tail.
 - **A slow machine** sets everyone's pace: epoch 2 took 82.7 s. The run then named it and moved to 10 partitions, 179 s after the command. The next epochs took 54.1, 50.7 and 51.1 s.
 - **Links of 125 MB/s** (`benchmarks/capped_links.py`, 11 machines of 2 cores in network namespaces, with TLS) make an epoch 105.8 s. Bare TCP needs 85.3 s for the busiest machine's bytes, and its cores need 72.9 s.

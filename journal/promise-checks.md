@@ -34,7 +34,7 @@ These ran on 751a9015, which lacks only the fix that the soak led to, beside the
 | grid 99003, Ray | 7.8 | 24 | 957 | 3,206 | held |
 | triplets 99004, Slurm | 7.8 | 26 | 659 | 4,300 | **failed** "no healthy node blamed", once |
 | threads 99005, Slurm | 7.7 | 31 | 867 | 3,823 | **broken**: [a one-way cut was laid to a healthy machine](bug-slurm-one-way-cut-of-the-batch-host.md) |
-| relayed-soak 99001, meant for 55 minutes | 26.1 | 98 | 1,979 | 7,834 | **broken**: [it stalled for good](bug-elected-again-cannot-write.md), which is mended. No soak has run since |
+| relayed-soak 99001, meant for 55 minutes | 26.1 | 98 | 1,979 | 7,834 | **broken**: [it stalled for good](bug-elected-again-cannot-write.md), which is mended |
 | record of requests 99010, learned embeddings and racks | 6 | 18 | 270 | 1,232 | held |
 | record of requests 99011, a backup in a bucket | 6 | 12 | 780 | 1,091 | held |
 
@@ -45,6 +45,29 @@ So the stall was true, and the checker does not know of that effect. It was not 
 
 Before those fixes, 13 records of requests ran on 841bd210, with seeds from 98001, 225 faults and 16,515 calls. Ten held, three of them but for the known stall of a `train` that is cut off, and three after their checker was eased for what the pages allow.
 98003 showed [a notice that never ends](bug-notice-never-ends-with-quick-epochs.md), 98014 [a coordinator that keeps being killed](bug-coordinator-keeps-being-killed.md), and 98011 had an invalid job.
+
+## The soak again, and a fifth record
+
+These ran on 1ad3538d, at a load of 70 to 150 on 32 cores. The fixes that they led to came after them.
+
+The soak with seed 99001 ran for 90.8 minutes, through 338 faults, 6,983 epochs and 4 changes of plan. It did not stall again, and **failed** one check, of growth.
+With two nodes, the coordinator and no member of etcd, one agent's descriptors went from 52 to 62. With its commonest duties the same agent had 61, 61, 65 and 60 by quarter, and single samples from 49 to 84.
+So that looks like noise and no leak, which was not proved. The checker was not changed. Every other promise held.
+
+The records of requests had seeds from 100100. None had a wrong bit, or lost an epoch that the tester had not destroyed.
+
+| seeds | what | verdict |
+|---|---|---|
+| 100100, 100101, 100108, 100117, 100125, 100126 | faults under seven clients | held, the first four only after the tester had added excuses to its checker |
+| 100102, 100111, 100116 | lost epochs, redoing, a new etcd | held with those excuses; two showed [a wait for a machine that is gone](bug-gone-machine-awaited-again.md) |
+| 100106, 100124 | Slurm | held |
+| 100109 | two machines | **broken**: [`verify` skipped the best epoch](bug-verify-skips-epochs-in-a-stall.md) |
+| 100110 | cloned, swapped and wiped disks | **broken**: [an old epoch beside `predict`](bug-predict-lets-empty-machines-vouch.md) |
+| 100107, 100119 | Ray | **broken**: [no host was named](bug-ray-export-names-no-host.md), and [the run went back](bug-ray-run-goes-back-on-former-hosts.md). 100107 also stalled when a second member of etcd was lost within 8 s |
+| 100113 | two racks | not finished, as the tester's harness deadlocked |
+| 100121, 100122 | a machine at half speed | the first held; the second **failed** a rule that the tester then changed, and was not repeated |
+
+R30, R47, R71, R90 and R91 were judged for the first time, and R2, R6 and R46 in part.
 
 ## Under Ray and Slurm, after the fixes for launchers
 

@@ -229,7 +229,8 @@ def test_a_lone_witness_spares_no_wait_and_a_host_stays_gone_until_it_serves_aga
     assert is_held_up(lab, job)
 
 
-def test_a_detached_run_does_not_go_back_on_hosts_that_it_left_while_training(lab, site, job):
+def move_away_and_back(lab, site, job) -> tuple[list[int], int, dict]:
+    """Returns the first hosts' epochs, one that the detached run has passed, and the lost disks."""
     underway = Underway(lab, job)
     underway.save_more(10)
     for ip in FIRST:
@@ -245,6 +246,11 @@ def test_a_detached_run_does_not_go_back_on_hosts_that_it_left_while_training(la
     disks = {ip: switch_off(site, ip) for ip in SECOND}
     for ip in FIRST:
         site.add_worker(ip)
+    return left, latest, disks
+
+
+def test_a_detached_run_does_not_go_back_on_hosts_that_it_left_while_training(lab, site, job):
+    left, latest, disks = move_away_and_back(lab, site, job)
     # The collector takes at least 30 s to step in.
     time.sleep(20)
     assert [latest_on(site, ip) for ip in FIRST] == left
@@ -263,3 +269,19 @@ def test_a_detached_run_does_not_go_back_on_hosts_that_it_left_while_training(la
     underway.wait_for("later epochs", lambda: job.run.latest_epoch() > latest + 20)
     said = underway.train.log.read_text()
     assert int(re.findall(r"up to (\d+), from the run's folder", said)[-1]) >= latest
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="any command starts agents")
+def test_nor_once_a_command_has_only_called_on_them(lab, site, job):
+    left, _, _ = move_away_and_back(lab, site, job)
+    predict = lab.start("predict", job.run, "rows.npy", "--epoch", 0)
+
+    def has_gone_back() -> bool:
+        return latest_on(site, FIRST[0]) > max(left) + 5
+
+    wait_until("its end", lambda: has_gone_back() or predict.poll() is not None)
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        if has_gone_back():
+            pytest.fail("it trains on from the old epochs")
+        time.sleep(0.2)

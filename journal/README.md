@@ -384,6 +384,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 
 ### Found at f70ca5ab, or while those were mended
 
+- [`--new-etcd` goes back past a silent machine whose companions came back empty (open)](bug-new-etcd-beside-emptied-machines.md)
 - [A Ctrl-C that no machine heard passed for a stop](bug-unheard-ctrl-c.md)
 - [A Slurm job that came back to its earlier hosts never started](bug-slurm-returning-host-fills-its-disk.md)
 - [A Slurm job with spares stalled for good once it had lost too many hosts](bug-slurm-job-runs-out-of-hosts.md)

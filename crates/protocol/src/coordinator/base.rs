@@ -380,3 +380,24 @@ fn empty_spares_outvote_witnesses_unless_those_are_several_and_etcd_bears_them_o
     };
     assert_eq!([is_believed("a b", 5), is_believed("a b", 4), is_believed("a", 5)], [true, false, false]);
 }
+
+/// A known issue. With the silent machine they were enough to save, and nothing tells them from new ones.
+#[test]
+#[should_panic(expected = "it goes on without c")]
+fn a_silent_machine_is_waited_for_if_its_companions_have_come_back_empty() {
+    let goes_on = |emptied: &[&str]| {
+        let names = |names: &str| Vec::from_iter(names.split(' ').map(Machine::from));
+        let (machines, others, goal) = (names("a b c"), names("d e"), Goal::Train(Default::default()));
+        let slots = vec![Vec::new(); 3];
+        let spec = crate::RunSpec { goal, slots, machines, others, copies: 2, ..Default::default() };
+        let mut coordinator = Coordinator::new(crate::Time::ZERO, "a".into(), 1, spec);
+        coordinator.now = REPLACE_AFTER;
+        let stored = crate::Stored { known: 5, ..Default::default() };
+        let old = Heartbeat { knows_log: true, stored, ..Heartbeat::default() };
+        names("a b").iter().for_each(|it| coordinator.hear(REPLACE_AFTER, it, old.clone()));
+        emptied.iter().for_each(|&it| coordinator.hear(REPLACE_AFTER, &it.into(), Heartbeat::default()));
+        coordinator.read_enough_disks().is_some()
+    };
+    assert!(!goes_on(&[]), "three silent machines are waited for");
+    assert!(!goes_on(&["d", "e"]), "it goes on without c");
+}

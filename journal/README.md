@@ -502,6 +502,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A waiting Slurm job trained its old job over a run that had changed launchers](bug-slurm-job-outlives-a-change-of-launcher.md)
 - [A warm-up in unseen state never ended](bug-warm-up-in-unseen-state.md)
 - [A write through NumPy that changes no number raises no error](bug-write-through-numpy.md)
+- [After Ray has given every host another name, the folder's `status` reaches no machine (open)](bug-ray-permuted-names.md)
 - [After a blackout, `predict` refused a finished run as still training](bug-predict-after-a-blackout.md)
 - [After a blackout, a failed run was called `training` for 5 s](bug-failed-run-called-training.md)
 - [After a cut collection, a run left the machines that had its epochs](bug-cut-collection-leaves-the-machines.md)

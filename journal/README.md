@@ -602,6 +602,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Python dropped the warnings of a command that it stopped](bug-python-drops-last-warnings.md)
 - [Python lost an interrupt, a run and its binary](bug-pythons-surroundings.md)
 - [Python took failures for success where SIGCHLD was ignored](bug-ignored-sigchld.md)
+- [Resuming a stopped run of 1,000 nodes told of a lost coordinator (open)](bug-false-stall-on-resuming.md)
 - [Readers failed as a healthy run removed their epoch](bug-epoch-removed-under-reader.md)
 - [Resuming under Slurm erased the last good copy of a shard](bug-mirror-loses-good-shards.md)
 - [Rot in a backup or in `kept/` was never mended](bug-rot-in-backup-or-kept-stays.md)

@@ -69,6 +69,15 @@ The records of requests had seeds from 100100. None had a wrong bit, or lost an 
 
 R30, R47, R71, R90 and R91 were judged for the first time, and R2, R6 and R46 in part.
 
+After those fixes, these ran on 61f96dfc, most of them beside the whole test suite. None had a wrong bit, a lost epoch or a passed cap.
+
+| run, seed | minutes | faults | epochs | verdict |
+|---|---|---|---|---|
+| record of requests 100210 | 5 | 20 | | held, with one stall excused that asks for `--new-etcd`. Its record of lost epochs held too, though one of that one's clients died of a bug in the harness |
+| grid 100211, Ray | 8.1 | 25 | 755 | held |
+| triplets 100212, Slurm | 8.0 | 23 | 496 | held |
+| thousand 100213, twice | 3.3 and 2.8 | 5 each | 48 and 58 | **broken** both times: [a false stall on resuming](bug-false-stall-on-resuming.md) |
+
 ## Under Ray and Slurm, after the fixes for launchers
 
 The author of those fixes ran these, on four cores that they shared with each other and with tests, at a load of 24 to 207 on 32. None had a wrong bit, a lost epoch or a passed cap.

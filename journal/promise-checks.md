@@ -78,6 +78,9 @@ After those fixes, these ran on 61f96dfc, most of them beside the whole test sui
 | triplets 100212, Slurm | 8.0 | 23 | 496 | held |
 | thousand 100213, twice | 3.3 and 2.8 | 5 each | 48 and 58 | **broken** both times: [a false stall on resuming](bug-false-stall-on-resuming.md) |
 
+A second soak, `relayed-soak` 100200, **held** for 91.3 minutes, through 344 faults and 6,966 epochs. It ran on 5bf0652f.
+The fixes for Ray's former hosts, for newcomers and witnesses, for machines that come back after `--gone`, for restores with gaps, and the second ones for `predict` and for a spare's probe came after that build.
+
 ## Under Ray and Slurm, after the fixes for launchers
 
 The author of those fixes ran these, on four cores that they shared with each other and with tests, at a load of 24 to 207 on 32. None had a wrong bit, a lost epoch or a passed cap.

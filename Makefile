@@ -7,10 +7,15 @@ export PATH := $(BIN):$(PATH)
 
 SOURCES := $(shell find crates etcd -type f -not -name '*.pyc') Cargo.toml Cargo.lock pyproject.toml
 
-.PHONY: all demo test audit lint wheel docs clean
+.PHONY: all quick demo test audit lint wheel docs clean
 .NOTPARALLEL:
 
 all: $(BIN)/stratum
+
+# Builds target/quick/stratum in seconds after a small change. Tests and benchmarks take it from STRATUM_BIN.
+quick: | $(BIN)/stratum
+	cargo build --quiet --profile quick -p stratum-cli
+	@ln -sf $(BIN)/stratum-etcd target/quick/
 
 demo: $(BIN)/stratum
 	@examples/demo/run.sh

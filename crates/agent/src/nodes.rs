@@ -14,7 +14,7 @@ use stratum_cluster::arithmetic::due_check;
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::{Part, Started, Usage};
 use stratum_cluster::process::{Output, Process, background, be_nice, ignore_sigterm, itself};
-use stratum_node::control::{self, EpochDone, FaultKind, Report, Setup, Start, Task};
+use stratum_control::{self as control, EpochDone, FaultKind, Report, Setup, Start, Task};
 use stratum_protocol::agent::{NodeEvent, Shards, Work};
 use stratum_protocol::store::shard_path;
 use stratum_protocol::{Cause, Epoch, EpochAck, Facts, GenerationId, Goal, Scores, Time};

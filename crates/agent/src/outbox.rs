@@ -12,8 +12,8 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use stratum_base::{Corrupt, NodeId, Stage, lock};
 use stratum_cluster::disk;
+use stratum_control::{EpochDone, SELECTION_FILE, Shard, Span};
 use stratum_model::shard;
-use stratum_node::control::{EpochDone, SELECTION_FILE, Shard, Span};
 use stratum_protocol::store::Checksum;
 use stratum_protocol::{Epoch, GenerationId};
 

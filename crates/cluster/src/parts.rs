@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use stratum_base::Corrupt;
 use stratum_base::private::Access;
+use stratum_control::record_digest;
 use stratum_graph::Store;
 use stratum_model::shard::{ShardBytes, TableRows};
-use stratum_node::control::record_digest;
 use stratum_protocol::Epoch;
 
 /// The folder of the parts.

@@ -6,6 +6,7 @@ use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
 use stratum_base::Stage;
+use stratum_control::Setup;
 use stratum_graph::Dataset;
 use stratum_job::TrainingSpec;
 use stratum_model::links::Links;
@@ -15,7 +16,6 @@ use stratum_plan::{Layout, MirrorWidths, Program, Workload};
 
 use crate::arithmetic::{self, WRONG_ARITHMETIC};
 use crate::collective::Replicas;
-use crate::control::Setup;
 use crate::decoder::Decoder;
 use crate::exchange::Scales;
 use crate::fetch::{Fetcher, Peers};

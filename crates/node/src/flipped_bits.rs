@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::{Corrupt, NodeId, Partition, lock};
+use stratum_control::{FaultKind, Report, Setup, Start, Task};
 use stratum_graph::testing::InMemoryGraph;
 use stratum_graph::{Labels, Meta};
 use stratum_job::Job;
@@ -18,7 +19,6 @@ use stratum_wire::{Credentials, Listener};
 
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
-use crate::control::{FaultKind, Report, Setup, Start, Task};
 use crate::generation::{Generation, Reporter};
 use crate::handoff::OutgoingMatrix;
 use crate::mesh::Mesh;

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytemuck::{Zeroable, cast_slice};
 use stratum_base::{Corrupt, NodeId, Partition, lock};
+use stratum_control::{FaultKind, Report};
 use stratum_graph::testing::InMemoryGraph;
 use stratum_graph::{Labels, Meta};
 use stratum_job::Job;
@@ -29,7 +30,6 @@ use stratum_plan::{Layout, Stash};
 
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
-use crate::control::{FaultKind, Report};
 use crate::decoder::Decoder;
 use crate::fetch::{Fetcher, Peers};
 use crate::flipped_bits::{ModelMaker, cell_on, listening};

@@ -11,9 +11,8 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use stratum_base::timeouts::{LATE, POLL};
 use stratum_base::{Corrupt, Diverged, NodeId, lock};
+use stratum_control::{FaultKind, Report};
 use stratum_wire::{Channel, Mark};
-
-use crate::control::{FaultKind, Report};
 
 /// What came from a node has failed a check.
 #[derive(Debug, thiserror::Error)]

@@ -9,7 +9,6 @@ mod batch;
 mod block;
 mod cell;
 mod collective;
-pub mod control;
 mod decoder;
 mod delegation;
 mod digests;

@@ -14,13 +14,13 @@ use std::time::Instant;
 use anyhow::Result;
 use stratum_base::timeouts::POLL;
 use stratum_base::{NodeId, Partition, Stage};
+use stratum_control::Start;
 use stratum_plan::{LINK_BYTES, Racks, STACK_BYTES, TLS_LINK_BYTES};
 use stratum_wire::{
     Channel, FRAME_OVERHEAD_BYTES, Incoming, Listener, Outgoing, is_this_host, keep_connected,
 };
 
 use crate::cell::Cell;
-use crate::control::Start;
 use crate::generation::{Generation, HungUp, LinkFailed};
 
 const _: () = assert!(

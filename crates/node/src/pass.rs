@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 use stratum_base::{lock, progress};
+use stratum_control::record_digest;
 use stratum_kernels::{Lookahead, TileSum, binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::rounding::Gauge;
@@ -19,7 +20,6 @@ use stratum_plan::{Instruction, PREDICTED_WORDS, Room, Step, Work};
 
 use crate::block::{Block, BlockRef, Held};
 use crate::collective::{Replicas, add_twice, split};
-use crate::control::record_digest;
 use crate::fusing::{Chain, Operand, Task};
 use crate::part::Part;
 use crate::seals::ensure_intact;

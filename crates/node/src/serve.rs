@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use stratum_base::timeouts::{HEARTBEAT, POLL};
 use stratum_base::{lock, progress};
+use stratum_control::{Order, Report, SELECTION_FILE, Setup, Start};
 use stratum_model::shard::Selection;
 use stratum_plan::STACK_BYTES;
 use stratum_wire::{Credentials, Listener};
 
 use crate::cell::{Cell, Memory};
-use crate::control::{Order, Report, SELECTION_FILE, Setup, Start};
 use crate::generation::{Generation, Reporter};
 use crate::mesh::Mesh;
 use crate::stage;

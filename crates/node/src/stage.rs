@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use stratum_base::{Diverged, Stage, peak_resident_bytes, progress};
+use stratum_control::{EpochDone, Report, Setup, Shard, Start, Task};
 use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::rounding::Harm;
@@ -14,7 +15,6 @@ use stratum_plan::{Action, epochs_in_flight, schedule};
 
 use crate::cell::{Cell, Memory};
 use crate::collective::{Replicas, add_twice, check_sums};
-use crate::control::{EpochDone, Report, Setup, Shard, Start, Task};
 use crate::generation::Generation;
 use crate::handoff::{Flow, Note, StageLinks};
 use crate::mesh::Mesh;

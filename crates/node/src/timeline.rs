@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
 
 use stratum_base::Stage;
-
-use crate::control::Span;
+use stratum_control::Span;
 
 /// The most spans in one report, so that a trace cannot outgrow the node's budget.
 const MOST_SPANS: usize = 10_000;

@@ -9,12 +9,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use stratum_base::{NodeId, Partition};
+use stratum_control::{EpochDone, Order, Report, Setup, Start, Task};
 use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, TileEdges};
 use stratum_job::{DecoderKind, Embeddings, Job, Metric, Precision};
 use stratum_kernels::random::Stream;
 use stratum_model::{Init, Model, Reference, shard};
-use stratum_node::control::{EpochDone, Order, Report, Setup, Start, Task};
 use stratum_plan::{Cell, Choices, Counts, Cover, ListedMirrors, Plan, Racks, Stash};
 use stratum_wire::Credentials;
 

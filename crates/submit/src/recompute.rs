@@ -20,9 +20,9 @@ use stratum_cluster::process::background;
 use stratum_cluster::run_folder::SLURM;
 use stratum_cluster::verdicts::Recomputed;
 use stratum_cluster::{disk, events};
+use stratum_control::Task;
 use stratum_job::{Job, Launcher, PlanSpec, Stash};
 use stratum_model::shard::Snapshot;
-use stratum_node::control::Task;
 use stratum_protocol::{Epoch, Goal, Machine, Record, listed};
 
 use crate::backup::{Backups, send_verdict};

@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-PATTERNS = ["*.md", "docs/*.md", "docs/*.png", "journal/*.md", "journal/*.png"]
+PATTERNS = ["*.md", "docs/*.md", "docs/*.png", "journal/**/*.md", "journal/*.png"]
 PUBLISHED = {path for pattern in PATTERNS for path in ROOT.glob(pattern)}
 RELATIVE_LINK = re.compile(r"\[([^\]]+)\]\(([\w./-]+)\)")
 
@@ -27,11 +27,11 @@ def for_the_site(page: Path, link: re.Match[str]) -> str:
 
 
 def gather(folder: Path) -> None:
-    index = (ROOT / "journal/README.md").read_text()
     for path in sorted(PUBLISHED):
-        is_an_entry = path.match("journal/*.md") and path.name != "README.md"
-        if is_an_entry and f"({path.name})" not in index:
-            sys.exit(f"journal/README.md needs a line for {path.name}")
+        is_an_entry = path.is_relative_to(ROOT / "journal") and path.suffix == ".md"
+        index = path.with_name("README.md")
+        if is_an_entry and path != index and f"({path.name})" not in index.read_text():
+            sys.exit(f"{index.relative_to(ROOT)} needs a line for {path.name}")
         copy = folder / path.relative_to(ROOT)
         copy.parent.mkdir(parents=True, exist_ok=True)
         if path.suffix == ".md":

@@ -64,4 +64,4 @@ Of seeds 930001 to 930300, 285 were clean at 7d20be7b, on four cores of a host w
 Three older suspicions did not hold. Seed 8003 of the large jobs kept its bounds. Four jobs at staleness 250 were never told that no work moves, though one with a gigabyte of versions had saved no epoch after 80 s on that host.
 A run of 075f0b3 with `ARMAConv` is refused by Python since its operations have changed, as the changelog says. It exports, predicts and goes on with `from_run`, and `stratum train` resumes it to its own bits. One with `TAGConv` resumes from Python too.
 
-On 751a9015, 321 of 324 were clean (seeds 940001 to 940231, and 941001 to 941093), and no bit differed. Two [passed the bound on bytes between racks](bug-bound-between-racks-of-stages.md). One, 941029, drew the portable kernels and passed the 90 s.
+On 751a9015, 321 of 324 were clean (seeds 940001 to 940231, and 941001 to 941093), and no bit differed. Two [passed the bound on bytes between racks](bugs/bound-between-racks-of-stages.md). One, 941029, drew the portable kernels and passed the 90 s.

@@ -70,7 +70,7 @@ What a product reads is still checked after its last use. The chains' own consta
 loop at 256 columns, and 8% at 64. The tests of flips are as they were, and one more flips each word of each kind of buffer that a chain has.
 
 **What was given up.** Computing twice also caught a processor's slip within those operations, which were a small part of the arithmetic. They now stand as products always
-have: the known bits every 10 ms, or `recompute_every`, must find it ([B14](bug-flipped-bit-in-hand.md)). That was [undone](bug-slips-in-entry-wise-work.md).
+have: the known bits every 10 ms, or `recompute_every`, must find it ([B14](bugs/flipped-bit-in-hand.md)). That was [undone](bugs/slips-in-entry-wise-work.md).
 
 ## Wrong guesses
 

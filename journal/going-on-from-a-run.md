@@ -30,7 +30,7 @@ The submitter offers no epoch 0 of its own making, since the new job's first wei
 
 ## A trial that did not see a change
 
-5da45716 left frozen layers in float32. The [trial](bug-resume-under-other-arithmetic.md) of a large module uses a stand-in that has none, so such a run would have resumed in place with other bits.
+5da45716 left frozen layers in float32. The [trial](bugs/resume-under-other-arithmetic.md) of a large module uses a stand-in that has none, so such a run would have resumed in place with other bits.
 The trial now also records whether that rule changes any type in the job's own tape.
 
 ## One arithmetic

@@ -17,7 +17,7 @@ The first three rows are of four seeds and about 740 epochs each. Those forms we
 ## The problem
 
 A row has one scale. A column that is 900 times the rest, and that nothing reads, put a module's outputs 98% off, and the run said nothing. So did a few small weights among many large ones.
-[Other arithmetics](bug-int8-loses-small-columns.md) mended too little or cost too much, and no fixed width is always right. Counting zeroed entries cannot tell harm from Cora's decayed columns, which nothing needs. The gradient can.
+[Other arithmetics](bugs/int8-loses-small-columns.md) mended too little or cost too much, and no fixed width is always right. Counting zeroed entries cannot tell harm from Cora's decayed columns, which nothing needs. The gradient can.
 
 ## What sound jobs read
 
@@ -87,4 +87,4 @@ None was stopped, at f6e02ef3. The measure's functions then had 1.5% of `perf`'s
 
 ## Left open
 
-[How much later layers magnify the usual rounding](bug-magnified-rounding.md) is not measured. [Gradients](bug-harm-in-gradients-and-evaluation.md), [sums' terms](bug-weak-edges-rounded-away.md) and [all rows](bug-harm-outside-the-sample.md) have been measured since, and [one large row](bug-one-row-blinds-the-guard.md) hides nothing.
+[How much later layers magnify the usual rounding](bugs/magnified-rounding.md) is not measured. [Gradients](bugs/harm-in-gradients-and-evaluation.md), [sums' terms](bugs/weak-edges-rounded-away.md) and [all rows](bugs/harm-outside-the-sample.md) have been measured since, and [one large row](bugs/one-row-blinds-the-guard.md) hides nothing.

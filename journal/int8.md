@@ -118,4 +118,4 @@ torch's own rounding of its inputs moves its gradient by about its whole size. I
 On Cora, with dropout 0.6 through 32 layers, int8 has float32's accuracy but a least validation loss 3 to 10% higher in each of
 five seeds. Cora is also where the gradient is furthest off, and the one place where stochastic rounding helps it. We guess that
 small positive activations are rounded to zero, which tips later ReLUs. We did not train enough seeds of that rival to tell. The cause was
-[found later](bug-int8-loses-small-columns.md): whole columns are lost.
+[found later](bugs/int8-loses-small-columns.md): whole columns are lost.

@@ -1,7 +1,7 @@
 # The main job through a notice and a lost machine
 
 GCNII 32 x 256 trained three epochs of the full stand-in, as 14 partitions by 2 stages with nodes of 2 GB. Seven agents and two spares were started by hand on one crowded host, which gave the run under ten cores.
-The build was of the dev profile, with [third holders for all kept epochs](bug-older-epochs-lost-with-two-holders.md). The dataset's fingerprint began with `177a0cdcd858`.
+The build was of the dev profile, with [third holders for all kept epochs](bugs/older-epochs-lost-with-two-holders.md). The dataset's fingerprint began with `177a0cdcd858`.
 
 | epoch | seconds | loss | `weights_sha256` | then | from the fault to `resumed` |
 |---|---|---|---|---|---|

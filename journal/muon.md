@@ -61,7 +61,7 @@ The rate of 0.01 with 40 steps was chosen for the residual model with Muon becau
 
 ## Other seeds, and neighbour sampling
 
-These go with [the time to a score](../docs/time-to-score.md). All of Stratum's times there and here are from before the [guards against flipped bits](bug-flipped-bit-in-hand.md), which cost time, and before the rounds of speed.
+These go with [the time to a score](../docs/time-to-score.md). All of Stratum's times there and here are from before the [guards against flipped bits](bugs/flipped-bit-in-hand.md), which cost time, and before the rounds of speed.
 These ran on 6 cores with AVX-512 of a busy host, whose load changed threefold. **Trust the epochs, and the seconds only to a factor of two.**
 The int8 row is from a build with coarser gradients, which has been withdrawn.
 

@@ -16,7 +16,7 @@
 ## The problem
 
 A coordinator declared an epoch saved in its own memory. A reader that did not hear it had to guess whether it had, and then have two agents remember the guess, so that no
-later answer was older. [N6](bug-spare-answered-first.md), [N16](bug-slurm-mirrors-ahead-of-agents.md) and [N21](bug-epoch-given-in-a-stall.md) each added a case to that.
+later answer was older. [N6](bugs/spare-answered-first.md), [N16](bugs/slurm-mirrors-ahead-of-agents.md) and [N21](bugs/epoch-given-in-a-stall.md) each added a case to that.
 
 ## Options
 
@@ -61,7 +61,7 @@ Agents repeat that only to commands.
 `no_answer_goes_back` again makes every two calls in turn and wants an answer from all machines but one, in ten states where 075f0b3 had seven. It found that one machine may no longer give a commit alone between two generations, as
 the others would now be sure of the epoch before.
 
-[N50](bug-epoch-given-in-a-stall.md) stays. To end it, readers would have to give the published epoch between generations too. After a blackout nobody remembers that, and a folder of stores has only records, so those readers must give the commit, and a later one would go back.
+[N50](bugs/epoch-given-in-a-stall.md) stays. To end it, readers would have to give the published epoch between generations too. After a blackout nobody remembers that, and a folder of stores has only records, so those readers must give the commit, and a later one would go back.
 
 ## Scenarios that had passed by luck
 
@@ -72,7 +72,7 @@ The new write shifted every schedule by a step, which showed three places where 
   so up to 1.5 s of those now count for no pulse. Of 110 runs (10 seeds, 11 phases), 12 told that stall before and 1 after. More would name a hung disk later than a standstill.
   In 28 of them (30 before) two saves are over 10 s apart. In the one that was traced, the epoch takes 5 s, and the first that the slow machine must hold waits for two of its writes and two roll calls.
   Work moves throughout, and the promise excepts a slowed machine, so that stays as a known issue.
-- Seed 104 of `--commands` once failed. A machine with the idle nodes of a finished pass lost power just after `train` came back, and was up 1.2 s later. [N52](bug-short-faults-beside-commands-untold.md)'s cure needs nodes
+- Seed 104 of `--commands` once failed. A machine with the idle nodes of a finished pass lost power just after `train` came back, and was up 1.2 s later. [N52](bugs/short-faults-beside-commands-untold.md)'s cure needs nodes
   that are found running, and a pass's never are. A young agent's heartbeat now has its uptime, and one that is younger than the monitor has restarted. Scripted in ten phases, 8 told nothing before and none after.
   In the other 2 the checker wanted the pass's numbers for the nodes. It now wants all that the machine has in the present assignment.
 

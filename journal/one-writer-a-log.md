@@ -16,7 +16,7 @@ The first and the last were built. The others fell to the arguments below.
 ## The problem
 
 The command that writes the log runs on the batch script's host, and cannot tell of that host's loss. So agents, and the command on the
-login machine, [add the stall as witnesses](bug-slurm-batch-host-lost-untold.md). They took turns by the file's lock, and whoever found half a line cut it off.
+login machine, [add the stall as witnesses](bugs/slurm-batch-host-lost-untold.md). They took turns by the file's lock, and whoever found half a line cut it off.
 Both steps assume that a process does not stop between two system calls. Two Slurm tests freeze the command, and so each failed about 3 times in 1,000.
 
 ## What lost

@@ -33,8 +33,8 @@ These ran on 751a9015, which lacks only the fix that the soak led to, beside the
 | thousand 99002, with 1,000 nodes | 3.4 | 4 | 44 | none | held |
 | grid 99003, Ray | 7.8 | 24 | 957 | 3,206 | held |
 | triplets 99004, Slurm | 7.8 | 26 | 659 | 4,300 | **failed** "no healthy node blamed", once |
-| threads 99005, Slurm | 7.7 | 31 | 867 | 3,823 | **broken**: [a one-way cut was laid to a healthy machine](bug-slurm-one-way-cut-of-the-batch-host.md) |
-| relayed-soak 99001, meant for 55 minutes | 26.1 | 98 | 1,979 | 7,834 | **broken**: [it stalled for good](bug-elected-again-cannot-write.md), which is mended |
+| threads 99005, Slurm | 7.7 | 31 | 867 | 3,823 | **broken**: [a one-way cut was laid to a healthy machine](bugs/slurm-one-way-cut-of-the-batch-host.md) |
+| relayed-soak 99001, meant for 55 minutes | 26.1 | 98 | 1,979 | 7,834 | **broken**: [it stalled for good](bugs/elected-again-cannot-write.md), which is mended |
 | record of requests 99010, learned embeddings and racks | 6 | 18 | 270 | 1,232 | held |
 | record of requests 99011, a backup in a bucket | 6 | 12 | 780 | 1,091 | held |
 
@@ -44,7 +44,7 @@ In 99004, `kill_machine` struck the batch script's host, and the stall named all
 So the stall was true, and the checker does not know of that effect. It was not changed, and the seed was not repeated.
 
 Before those fixes, 13 records of requests ran on 841bd210, with seeds from 98001, 225 faults and 16,515 calls. Ten held, three of them but for the known stall of a `train` that is cut off, and three after their checker was eased for what the pages allow.
-98003 showed [a notice that never ends](bug-notice-never-ends-with-quick-epochs.md), 98014 [a coordinator that keeps being killed](bug-coordinator-keeps-being-killed.md), and 98011 had an invalid job.
+98003 showed [a notice that never ends](bugs/notice-never-ends-with-quick-epochs.md), 98014 [a coordinator that keeps being killed](bugs/coordinator-keeps-being-killed.md), and 98011 had an invalid job.
 
 ## The soak again, and a fifth record
 
@@ -59,11 +59,11 @@ The records of requests had seeds from 100100. None had a wrong bit, or lost an 
 | seeds | what | verdict |
 |---|---|---|
 | 100100, 100101, 100108, 100117, 100125, 100126 | faults under seven clients | held, the first four only after the tester had added excuses to its checker |
-| 100102, 100111, 100116 | lost epochs, redoing, a new etcd | held with those excuses; two showed [a wait for a machine that is gone](bug-gone-machine-awaited-again.md) |
+| 100102, 100111, 100116 | lost epochs, redoing, a new etcd | held with those excuses; two showed [a wait for a machine that is gone](bugs/gone-machine-awaited-again.md) |
 | 100106, 100124 | Slurm | held |
-| 100109 | two machines | **broken**: [`verify` skipped the best epoch](bug-verify-skips-epochs-in-a-stall.md) |
-| 100110 | cloned, swapped and wiped disks | **broken**: [an old epoch beside `predict`](bug-predict-lets-empty-machines-vouch.md) |
-| 100107, 100119 | Ray | **broken**: [no host was named](bug-ray-export-names-no-host.md), and [the run went back](bug-ray-run-goes-back-on-former-hosts.md). 100107 also stalled when a second member of etcd was lost within 8 s |
+| 100109 | two machines | **broken**: [`verify` skipped the best epoch](bugs/verify-skips-epochs-in-a-stall.md) |
+| 100110 | cloned, swapped and wiped disks | **broken**: [an old epoch beside `predict`](bugs/predict-lets-empty-machines-vouch.md) |
+| 100107, 100119 | Ray | **broken**: [no host was named](bugs/ray-export-names-no-host.md), and [the run went back](bugs/ray-run-goes-back-on-former-hosts.md). 100107 also stalled when a second member of etcd was lost within 8 s |
 | 100113 | two racks | not finished, as the tester's harness deadlocked |
 | 100121, 100122 | a machine at half speed | the first held; the second **failed** a rule that the tester then changed, and was not repeated |
 
@@ -76,7 +76,7 @@ After those fixes, these ran on 61f96dfc, most of them beside the whole test sui
 | record of requests 100210 | 5 | 20 | | held, with one stall excused that asks for `--new-etcd`. Its record of lost epochs held too, though one of that one's clients died of a bug in the harness |
 | grid 100211, Ray | 8.1 | 25 | 755 | held |
 | triplets 100212, Slurm | 8.0 | 23 | 496 | held |
-| thousand 100213, twice | 3.3 and 2.8 | 5 each | 48 and 58 | **broken** both times: [a false stall on resuming](bug-false-stall-on-resuming.md) |
+| thousand 100213, twice | 3.3 and 2.8 | 5 each | 48 and 58 | **broken** both times: [a false stall on resuming](bugs/false-stall-on-resuming.md) |
 
 A second soak, `relayed-soak` 100200, **held** for 91.3 minutes, through 344 faults and 6,966 epochs. It ran on 5bf0652f.
 The fixes for Ray's former hosts, for newcomers and witnesses, for machines that come back after `--gone`, for restores with gaps, and the second ones for `predict` and for a spare's probe came after that build.
@@ -87,12 +87,12 @@ The author of those fixes ran these, on four cores that they shared with each ot
 
 | `--scenario`, seed | build | faults | minutes | dealt | epochs | verdict |
 |---|---|---|---|---|---|---|
-| twins 95001, Slurm | 6ba47e18 | the batch host, cuts, freezes, power | 5.8 | 15 | 223 | **broken**: [a spare logged no stall](bug-spare-logs-no-stall.md), and Slurm held the job |
+| twins 95001, Slurm | 6ba47e18 | the batch host, cuts, freezes, power | 5.8 | 15 | 223 | **broken**: [a spare logged no stall](bugs/spare-logs-no-stall.md), and Slurm held the job |
 | grid 95002, Ray | 6ba47e18 | the usual | 9.4 | 29 | 605 | held |
-| threads 95003, Slurm | 6ba47e18 | the usual | 9.1 | 31 | 364 | **broken**: [a frozen etcd was called a cut](bug-frozen-etcd-called-a-cut.md) |
+| threads 95003, Slurm | 6ba47e18 | the usual | 9.1 | 31 | 364 | **broken**: [a frozen etcd was called a cut](bugs/frozen-etcd-called-a-cut.md) |
 | triplets 95004, Slurm | before 1a1226b3 | a batch host with no nodes: three cuts, three losses | 10.0 | 7 | 610 | **failed** on 21 calls; held once the checker was changed |
 | links-racks 95005, agents by hand | just before 1a1226b3 | two holders of learned embeddings | 4.2 | 6 | 113 | held |
-| twins 95001, Slurm | just before 1a1226b3 | as above | 3.7 | 12 | 138 | **broken**: [the job ran out of hosts](bug-slurm-job-runs-out-of-hosts.md) |
+| twins 95001, Slurm | just before 1a1226b3 | as above | 3.7 | 12 | 138 | **broken**: [the job ran out of hosts](bugs/slurm-job-runs-out-of-hosts.md) |
 | long 95006, Slurm | just before 1a1226b3 | cuts, the batch host's agent | 9.4 | 6 | 61 | **failed** on a new fault's own wait; not run again |
 | twins 95001, Slurm | just before acca8fef | as above | 7.7 | 16 | 207 | held |
 | threads 95007, Ray | just before acca8fef | the usual | 11.1 | 23 | 473 | held |
@@ -222,7 +222,7 @@ Up to three runs shared four cores, at a load of 25 to 290 on 32.
 - **The reference could not keep up with `quarter`,** at 38 s an epoch, and was ended after 16. Until a run on one node had taken its place, the checker called all later bits wrong for want of anything to compare.
   That run has the reference's hashes and losses for those 16 epochs, and the audited run's for all 88. `quarter` now starts such a run by itself. Its nodes reached 283 MB under caps of 322 and 324.
 - **Flipped bits.** Of 32 in `quarter`, 21 were caught and 11 were harmless. Of 23 in small jobs, 9 were caught and 14 were harmless. One, in a sender's graph, was first laid to the machine that received the sums,
-  and 0.1 s later to the right one. It depends on [which node speaks first](bug-flipped-graph-laid-to-the-receiver.md).
+  and 0.1 s later to the right one. It depends on [which node speaks first](bugs/flipped-graph-laid-to-the-receiver.md).
 - **A spare from the other rack** raised the bytes between racks from at most 14.6 MB an epoch to 28.5, where the plan says 16.0 at most. The run kept that placement for up to 104 epochs, until another fault moved it.
 
 The tests that P228 to P244 name were run on 119a9460 too, but for P239's, and passed.
@@ -306,7 +306,7 @@ All had clients and datasets of format 2, and none was repeated. Up to five shar
 The slowest timed stall report took 7.7 s, but for two. One came 56 s into a blackout that took the log's machine, 0.7 s after `train` was back.
 The other came 10.2 s after a node began to crawl, and 6.1 s after the last save. `int16` has the very cap that the planner asks for.
 
-- **[N50](bug-epoch-given-in-a-stall.md) again.** A machine crashed 0.04 s after epoch 305 was copied, and the commit reached the disks 1.2 s later. Commands gave the epoch 2.7 s before the log did. Publishing has not ended this.
+- **[N50](bugs/epoch-given-in-a-stall.md) again.** A machine crashed 0.04 s after epoch 305 was copied, and the commit reached the disks 1.2 s later. Commands gave the epoch 2.7 s before the log did. Publishing has not ended this.
 - **N108, since mended.** The batch script's host was killed, and Slurm queued the job again at once. `status` told the stall after 0.2 s and the log after 6.9 s, but the terminal showed only the job's states.
   By reading, `tell_untold_stalls` resets its clock at every turn while the job does not run, and so never prints the stall that it has logged. 075f0b3 has the same lines.
   It now prints it, and `test_the_login_machine_logs_a_requeue_that_no_host_has_lived_to` fails without that.
@@ -452,7 +452,7 @@ Seed 920001 ran for 91 minutes with clients and 4 changes of plan. The checker f
 
 | fault | what |
 |---|---|
-| 64, a frozen machine, and 303, an empty disk | Commands gave epochs 1,684 and 8,341 during the stall, before the log had them. Each was the epoch after the last that was logged before the fault. That fits [N50](bug-epoch-given-in-a-stall.md), which is open. |
+| 64, a frozen machine, and 303, an empty disk | Commands gave epochs 1,684 and 8,341 during the stall, before the log had them. Each was the epoch after the last that was logged before the fault. That fits [N50](bugs/epoch-given-in-a-stall.md), which is open. |
 | the first restart of one machine's agent | Its supervisor grew from 11.1 MB to 14.9 in one step, and not at all in the next 11 minutes. Other supervisors had 14.6 to 15.4. It is no leak. Before its second agent a supervisor first reads an assignment, and so maps more pages of its own program. Over eleven later restarts, `RssFile` rose by 2.0 MB at the first and not again, and `RssAnon` by 0.1 MB in all. The checker was left as it is. |
 
 Three later changes are not in this run: N101, N102 and the undoing of a fix of `status`.
@@ -472,7 +472,7 @@ It came after the last fix but N102. Two ran at a time, with clients, at a load 
 The checker found no wrong bit in the logged epochs, 1,841 exports or 3 predictions, and no lost epoch. The slowest call took 13 s, and the slowest timed stall report 8.1 s.
 No thaw was called a cut. A seed does not repeat the instant that N101 needs, so that is no proof of its fix. Not made: Ray, `thousand`, a soak, and the bugs' scripts.
 
-A second reader judged the tests that changed when [a fix was undone](bug-stranger-on-a-dead-agents-port.md), and N100's. The first two passed 10 runs of 10.
+A second reader judged the tests that changed when [a fix was undone](bugs/stranger-on-a-dead-agents-port.md), and N100's. The first two passed 10 runs of 10.
 
 | the test | verdict |
 |---|---|
@@ -499,7 +499,7 @@ Two ran at a time, with clients, at a load of 14 to 45 on 32 cores. `thousand` r
 | grid 930010, Slurm | the usual | 17 | 260 | 1,798 | |
 | triplets 930011 | the list's second | 2 | 139 | 752 | |
 | links 930012 | `--harsh` | 12 | 267 | 1,261 | |
-| small 930013 | the list's | 7 | 892 | 716 | [N101](bug-pause-within-a-turn-forgotten.md), mended since |
+| small 930013 | the list's | 7 | 892 | 716 | [N101](bugs/pause-within-a-turn-forgotten.md), mended since |
 | grid 930014, Ray | the usual | 10 | 486 | 1,741 | |
 | flat 930015 | no_train_and_lost_machine | 1 | 164 | 584 | |
 | thousand 930017 | kill_node, cut_machine, power_loss | 4 | 60 | none | |
@@ -508,7 +508,7 @@ The checker found no wrong bit in the logged epochs, 5,918 exports or 2 predicti
 leaving out two runs whose worst, 51 and 53 s, was in a blackout. Runs this short do not deal every kind that they list. Not made: triplets with `--harsh`, and the bugs' scripts.
 An attempt to show N101's cause by holding an agent in a debugger never reached its breakpoint, so that cause rests on reading.
 
-A sixth reading added P195 to P197 and found [N100](bug-waiting-job-unseen-without-slurm.md). P34, P117 and P178 now count as broken, as known issues go against them.
+A sixth reading added P195 to P197 and found [N100](bugs/waiting-job-unseen-without-slurm.md). P34, P117 and P178 now count as broken, as known issues go against them.
 
 ### The change of plan in long 900014
 
@@ -536,7 +536,7 @@ Three ran at a time, all with clients, at a load of 17 to 250 on 32 cores. No ru
 | tight 900008 | the list's | 9 | 252 | 1,809 | |
 | links 900009 | `--harsh` | 12 | 195 | 1,645 | |
 | triplets 900010, Ray | three kinds of blackout | 4 | 68 | 2,631 | |
-| pair 900011 | `--harsh` | 11 | 197 | 1,083 | [N60](bug-awaited-shard-called-a-cut.md), mended since |
+| pair 900011 | `--harsh` | 11 | 197 | 1,083 | [N60](bugs/awaited-shard-called-a-cut.md), mended since |
 | small 900012 | the list's | 5 | 279 | 593 | |
 | flat 900013 | no_train_and_lost_machine | 1 | 59 | 1,022 | |
 | long 900014 | none was reached | 0 | 10 | 930 | failed: see below |
@@ -548,7 +548,7 @@ Three ran at a time, all with clients, at a load of 17 to 250 on 32 cores. No ru
 
 Every logged epoch, 7,848 exports and 2 predictions had the reference's bits, and no epoch was lost. No call hung; the slowest took 23 s.
 The slowest timed stall report took 8.1 s, leaving out a blackout in which the log's own machine was off. Nine answers of `status` had no epoch, and all met
-[the tightened rule](bug-stale-log-gave-latest-epoch.md). Not made: `thousand`, a soak, and the bugs' scripts.
+[the tightened rule](bugs/stale-log-gave-latest-epoch.md). Not made: `thousand`, a soak, and the bugs' scripts.
 
 The checker failed three runs for what seems to be the load. Its limits were left as they are.
 
@@ -595,8 +595,8 @@ The verdict was **broken**, also by the checker of ab9c9d6, for two moments:
 
 | found | load | what |
 |---|---|---|
-| [N50](bug-epoch-given-in-a-stall.md), a case of the rest of N21 | 30 | A commit that a frozen etcd had held ended in a stall, and 10 calls were given its epoch there. Open. |
-| [N51](bug-end-of-an-outage-called-a-cut.md) | 145 | A stall at the end of an outage of etcd had the cause `network`. The load may explain the stall, but not its cause. Mended since. |
+| [N50](bugs/epoch-given-in-a-stall.md), a case of the rest of N21 | 30 | A commit that a frozen etcd had held ended in a stall, and 10 calls were given its epoch there. Open. |
+| [N51](bugs/end-of-an-outage-called-a-cut.md) | 145 | A stall at the end of an outage of etcd had the cause `network`. The load may explain the stall, but not its cause. Mended since. |
 
 ## The check of Slurm after the eighth
 
@@ -738,8 +738,8 @@ Three ran at a time on a shared host of 32 cores, whose load was 80 to 240. The 
 
 Every logged epoch, 3 predictions and every export that could be compared had the reference's bits. 190 could not, as the log stood still in the hung Slurm run.
 No call hung; the slowest took 23 s. The slowest timed stall report took 7.0 s. Epoch 0 was lost when five machines of six were destroyed with all its copies, which is K12.
-[N3](bug-returned-machine-called-a-cut.md), N4, [N14](bug-slurm-job-outlives-its-script.md) and [N15](bug-slow-disks-called-a-cut.md) each had a sibling, now mended.
-[N16](bug-slurm-mirrors-ahead-of-agents.md) was mended later, but for one case. A spare often took 7 s or more to fetch its tiles after a loss, which was told, and was not looked into.
+[N3](bugs/returned-machine-called-a-cut.md), N4, [N14](bugs/slurm-job-outlives-its-script.md) and [N15](bugs/slow-disks-called-a-cut.md) each had a sibling, now mended.
+[N16](bugs/slurm-mirrors-ahead-of-agents.md) was mended later, but for one case. A spare often took 7 s or more to fetch its tiles after a loss, which was told, and was not looked into.
 
 ### The checker's changes since e483d90
 
@@ -784,8 +784,8 @@ Three or four ran at a time on a shared host of 32 cores, whose load was 85 for 
 
 Every logged epoch, 3 predictions and every one of 11,559 exports that could be compared had the reference's bits. 203 could not: under N14 the log stood still,
 and the reference follows the log. No epoch was lost, and no call hung; the slowest took 23 s. The slowest timed stall report took 7.6 s.
-[N13](bug-slurm-batch-host-lost-untold.md) came from a short trial of the Slurm audit, which is not counted, nor are those that the audit's own flaws ended.
-N3 did not show in a build with its fix. [G6](bug-audit-crashed-between-plans.md) is the checker's false alarms.
+[N13](bugs/slurm-batch-host-lost-untold.md) came from a short trial of the Slurm audit, which is not counted, nor are those that the audit's own flaws ended.
+N3 did not show in a build with its fix. [G6](bugs/audit-crashed-between-plans.md) is the checker's false alarms.
 
 **1,000 nodes** ran as 25 partitions by 40 stages on 20 machines and a spare, with 2,000 vertices, at about 7 s an epoch. Each stall came within 5 s, and none was false.
 The first two runs failed at the end, as the audit asked for more partitions than the dataset has tiles, which was rightly refused. The first also
@@ -827,4 +827,4 @@ no call hung, and no epoch was lost while a holder's disk survived.
 
 On 5cf702d three more recorded runs held every promise: seeds 880001 (harsh), 880002 (short faults of disks, frozen etcd, crawling nodes) and 880003 (Slurm), with 63 faults, 1,251 epochs and
 8,961 calls. The slowest report took 8.2 s. While Slurm queued its job again, `status` said `stopped` for 33 s and no stall was logged, which the checker allows.
-Of 16,000 new simulated seeds, [two failed](bug-short-faults-beside-commands-untold.md).
+Of 16,000 new simulated seeds, [two failed](bugs/short-faults-beside-commands-untold.md).

@@ -14,7 +14,7 @@ The cases are in `tests/test_shared_cache.py` and `tests/test_seals.py`.
 
 ## The cache
 
-A part that arrived during another command's check escaped that check. [Earlier fixes](bug-tiles-not-held-to-fingerprint.md) kept writers apart with four
+A part that arrived during another command's check escaped that check. [Earlier fixes](bugs/tiles-not-held-to-fingerprint.md) kept writers apart with four
 locks (the cache, a copy's folder, a `turn` file, a `claim` folder), a `failed` file and a copy for each boot id. Clones of a running machine share the boot id, and
 `nolock` shares no lock, so they still met. With a draft, unchecked bytes have one writer, and nobody needs to know which host they are on.
 

@@ -99,4 +99,4 @@ seen that save a wrong epoch. Those buffers change with every instruction, so a 
 leave the instruction itself open. They are a few hundred kB a thread. Comparing mirrors' rows with their owners', or
 recomputing a sample of tiles on another machine, would catch a processor that is often wrong. Neither is built.
 
-The rows in a thread's hands have since been [guarded too](bug-flipped-bit-in-hand.md).
+The rows in a thread's hands have since been [guarded too](bugs/flipped-bit-in-hand.md).

@@ -2,7 +2,7 @@
 
 **Decision.** A sum of any width is made once, in registers, and a total is finished once, with both of its checksums taken there.
 Scales come from vector gathers. Intel's processors fetch rows in two stages, and float32 rows that are all zero are not read where most are. No bit of any result changed.
-Totals, and sums of odd widths, have since been [made twice again](bug-slips-in-entry-wise-work.md).
+Totals, and sums of odd widths, have since been [made twice again](bugs/slips-in-entry-wise-work.md).
 
 | each change by itself, on one core | before | after |
 |---|---|---|

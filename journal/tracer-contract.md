@@ -20,7 +20,7 @@ Times are the processor time of `Job.save` on 500 vertices, from two runs of eac
 
 To accept a counter, the tracer ran the user's code in torch through each of the job's steps, and with counts and clocks moved ahead. So that this left no mark, it replaced `open`, threads,
 queues, clocks and 13 logging libraries. Native code, such as Arrow's, wrote past all that, and `logging.disable` silenced the whole process.
-[Each attempt](bug-state-that-is-no-count.md) to close a hole had opened another.
+[Each attempt](bugs/state-that-is-no-count.md) to close a hole had opened another.
 
 ## Why a few calls are enough
 

@@ -31,7 +31,7 @@ was traced. The check against torch could not see that, since it calls the modul
 Pairs can go by any name, so for links an unknown argument that stays `None` is refused too. That may be a false alarm, and so may a method that looks like a decoder. Both have one way out:
 a job that names its `decoder` has said how it scores.
 
-[The earlier design](bug-own-decoder-never-trained.md), last in 075f0b3, told a decoder from a spare layer by its shape, its name and the source of the running script, and put hooks into
+[The earlier design](bugs/own-decoder-never-trained.md), last in 075f0b3, told a decoder from a spare layer by its shape, its name and the source of the running script, and put hooks into
 trained copies. It could not be complete. Refusing spare layers as well costs one `requires_grad_(False)`, and the script's parser, the rules of shapes and the hooks are gone.
 
 ## What failed
@@ -46,7 +46,7 @@ trained copies. It could not be complete. Refusing spare layers as well costs on
 
 ## Two untrue warnings
 
-Both came from [the trial of a build's arithmetic](bug-resume-under-other-arithmetic.md).
+Both came from [the trial of a build's arithmetic](bugs/resume-under-other-arithmetic.md).
 
 - Its made-up graph went through the real import, which warned of that graph's leaks and empty classes. That import is now muted. Removing the leaks would have changed the graph, and so every hash that runs have recorded.
 - A large model has a stand-in, which was given the job's optimizer. torch's optimizers name every parameter, the stand-in has none of those names, so the trial failed and nothing was recorded.

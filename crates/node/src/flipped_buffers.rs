@@ -518,7 +518,7 @@ fn a_processor_that_errs_for_a_moment_within_a_product_is_caught() {
     assert!(unseen == 0, "a slip passed");
 }
 
-/// It prints what `journal/bug-slips-in-entry-wise-work.md` counts.
+/// It prints what `journal/bugs/slips-in-entry-wise-work.md` counts.
 #[test]
 #[ignore = "a measurement"]
 fn count_the_slips_that_a_batch_catches() -> Result<()> {

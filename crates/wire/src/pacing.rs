@@ -1,7 +1,7 @@
 //! Frees a connection that the kernel goes on pacing for a crowd that has gone.
 //!
 //! After heavy losses BBR takes a link to be policed, and holds the rate of that time for about a hundred packets. At
-//! 120 kbit/s that is ten seconds, in which work moves and no epoch is saved (journal/bug-pause-after-a-crowded-link.md).
+//! 120 kbit/s that is ten seconds, in which work moves and no epoch is saved (journal/bugs/pause-after-a-crowded-link.md).
 
 use std::net::TcpStream;
 use std::os::fd::AsRawFd;

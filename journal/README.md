@@ -107,6 +107,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [one-authority](one-authority.md): publishing the saved epoch in etcd, typed stalls, and what `train` still does.
 - [packets](packets.md): why 1,000 nodes had become twice as slow: small frames, etcd's readers, and a storm of handshakes.
 - [new-etcd](new-etcd.md): when a new etcd may be founded.
+- [old-members-after-a-blackout](old-members-after-a-blackout.md): a member of etcd may vote from an old disk.
 - [saving](saving.md): where a checkpoint's copies go.
 - [spread-epochs](spread-epochs.md): learned embeddings are saved by their owners and a partner, and copies lie in two racks.
 - [copies-on-every-machine](copies-on-every-machine.md): every machine keeps its own nodes' shards, so an epoch outlives its two holders.

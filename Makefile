@@ -13,7 +13,7 @@ SOURCES := $(shell find crates etcd -type f -not -name '*.pyc') Cargo.toml Cargo
 all: $(BIN)/stratum
 
 # Builds target/quick/stratum in seconds after a small change. Tests and benchmarks take it from STRATUM_BIN.
-quick: | $(BIN)/stratum
+quick: | $(BIN)/stratum-etcd
 	cargo build --quiet --profile quick -p stratum-cli
 	@ln -sf $(BIN)/stratum-etcd target/quick/
 
@@ -58,6 +58,9 @@ clean:
 $(BIN)/stratum: $(VENV)/build.installed $(SOURCES)
 	@echo "Building stratum and etcd. The first time takes a few minutes."
 	$(BIN)/pip install --quiet --no-build-isolation --no-deps --editable .
+
+$(BIN)/stratum-etcd:
+	$(MAKE) all
 
 $(VENV)/%.installed: requirements/%.txt | $(BIN)/pip
 	$(BIN)/pip install --quiet -r requirements/build.txt -r $<

@@ -1,72 +1,146 @@
-"""What the network alone can carry: every host sends to every other at once, with plain TCP.
+"""What the network alone can carry: hosts send to each other at once, with plain TCP.
 
-    python3 benchmarks/bare_link.py POSITION PORT HOST HOST... [--megabytes 1000]
-
-Run it on all the hosts together, each with its own position in the list. It prints what each
-received, over the time until the last was done. An exchange too waits for its slowest host, so
-that is what it could reach at best.
+A test *in step* is an exchange without its work. Each host sends equal parts to its peers, and
+begins the next round when it has all of theirs. In a *free* test no link waits for another.
 """
 
-import argparse
+import math
+import select
 import socket
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 
-CHUNK = bytes(1 << 18)
-PATIENCE_SECONDS = 60
+from core_use import CoreUse
+from hosts import PATIENCE_SECONDS, Hosts, answer, call
 
+CHUNK_BYTES = 1 << 18
+OUTGOING, INCOMING = memoryview(bytes(CHUNK_BYTES)), bytearray(CHUNK_BYTES)
+WARM_UP_SECONDS = 0.7
 
-def call(host: str, port: int) -> socket.socket:
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while True:
-        try:
-            return socket.create_connection((host, port))
-        except ConnectionRefusedError:
-            if time.monotonic() > deadline:
-                raise
-            time.sleep(0.1)
+Links = dict[int, socket.socket]
 
 
-def send(link: socket.socket, chunks: int) -> None:
-    for _ in range(chunks):
-        link.sendall(CHUNK)
-    link.shutdown(socket.SHUT_WR)
+def pump(links: Links, event: int, quota: float, seconds: float) -> Counter[int]:
+    """Sends or receives until each link has moved `quota` bytes, or the time is over."""
+    deadline, moved = time.monotonic() + seconds, Counter[int]()
+    unfinished = {link.fileno(): peer for peer, link in links.items()}
+    with select.epoll() as poller:
+        for link in links.values():
+            poller.register(link, event)
+        while unfinished and (left := deadline - time.monotonic()) > 0:
+            for descriptor, _ in poller.poll(left):
+                link = links[peer := unfinished[descriptor]]
+                most = min(CHUNK_BYTES, quota - moved[peer])
+                with suppress(BlockingIOError):
+                    is_out = event == select.EPOLLOUT
+                    count = link.send(OUTGOING[:most]) if is_out else link.recv_into(INCOMING, most)
+                    if not count:
+                        raise ConnectionError(f"the host at position {peer} has ended")
+                    moved[peer] += count
+                if moved[peer] == quota:
+                    poller.unregister(link)
+                    del unfinished[descriptor]
+    if unfinished and quota < math.inf:
+        raise TimeoutError(f"the links to positions {sorted(unfinished.values())} stand still")
+    return moved
 
 
-def receive(link: socket.socket) -> int:
-    buffer = bytearray(len(CHUNK))
-    return sum(iter(lambda: link.recv_into(buffer), 0))
+def both_ways(links: Links, quota: float, seconds: float) -> Counter[int]:
+    """The bytes received from each peer."""
+    arguments = (links, select.EPOLLOUT, quota, seconds)
+    (sender := threading.Thread(target=pump, args=arguments, daemon=True)).start()
+    received = pump(links, select.EPOLLIN, quota, seconds)
+    sender.join()
+    return received
 
 
-def bare_rate(position: int, port: int, hosts: list[str], megabytes: int) -> float:
-    """The bytes a second that a host receives, while each sends `megabytes` in all."""
-    others = [host for at, host in enumerate(hosts) if at != position]
-    chunks = megabytes * 10**6 // len(others) // len(CHUNK)
-    with socket.create_server(("", port), backlog=len(others)) as server:
-        server.settimeout(PATIENCE_SECONDS)
-        outgoing = [call(host, port) for host in others]
-        incoming = [server.accept()[0] for _ in others]
-    began = time.monotonic()
-    with ThreadPoolExecutor(2 * len(others)) as threads:
-        for link in outgoing:
-            threads.submit(send, link, chunks)
-        received = sum(threads.map(receive, incoming))
-    for link in incoming:
-        link.close()
-    for link in outgoing:
-        with link:
-            link.recv(1)
-    return received / (time.monotonic() - began)
+class BareLinks:
+    """Every host calls the same tests, and gets the same results. A test's groups run at once."""
+
+    def __init__(self, hosts: Hosts, port: int, seconds: float) -> None:
+        self.hosts, self.port, self.seconds = hosts, port, seconds
+        self.server = socket.create_server(("", port), backlog=len(hosts.names))
+
+    @contextmanager
+    def linked(self, groups: list[list[int]]) -> Iterator[Links]:
+        own, names = self.hosts.position, self.hosts.names
+        group = next((it for it in groups if own in it), [])
+        self.hosts.gather()
+        links = {peer: call(names[peer], self.port, own) for peer in group if peer < own}
+        links |= answer(self.server, sum(peer > own for peer in group))
+        with ExitStack() as stack:
+            for link in map(stack.enter_context, links.values()):
+                link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, CHUNK_BYTES // 2)
+                link.setblocking(False)
+            self.hosts.gather()
+            yield links
+
+    def timed(self, receive: Callable[[], Counter[int]]) -> list[dict]:
+        """For each host that took part, the bytes by sender, and its cores' use meanwhile."""
+        use = CoreUse()
+        before, received, after = use.read(), receive(), use.read()
+        seconds, *cores = (round(it - was, 3) for was, it in zip(before, after, strict=True))
+        result = {"position": self.hosts.position, "seconds": seconds, "cores": cores}
+        results = self.hosts.gather(result | {"received": list(received.items())})
+        return [it for it in results if it["received"]]
+
+    def free(self, groups: list[list[int]]) -> list[dict]:
+        with self.linked(groups) as links:
+            both_ways(links, math.inf, WARM_UP_SECONDS)
+            return self.timed(lambda: both_ways(links, math.inf, self.seconds))
+
+    def in_step(self, group: list[int], round_bytes: int) -> list[dict]:
+        """`round_bytes` are what all hosts together send in a round."""
+        quota = max(1, round_bytes // max(1, len(group) * (len(group) - 1)))
+        with self.linked([group]) as links:
+
+            def rounds(count: int) -> Counter[int]:
+                return sum(
+                    (both_ways(links, quota, PATIENCE_SECONDS) for _ in range(count)), Counter()
+                )
+
+            first = max((it["seconds"] for it in self.timed(lambda: rounds(1))), default=1)
+            return self.timed(lambda: rounds(max(2, round(self.seconds / max(first, 0.01)))))
+
+    def survey(self, group: list[int], round_bytes: int) -> dict[str, list[dict]]:
+        """Tests that tell whether the slowest machines or the network set the rate."""
+        free = self.free([group])
+        rates, half = own_rates(free), len(group) // 2
+        ranked, kept = sorted(group, key=lambda it: rates.get(it, 0)), len(group) - len(group) // 4
+        pairs = [[one, other] for one, other in zip(group[:half], group[half:], strict=False)]
+        return {
+            "free": free,
+            "free, each with one peer": self.free(pairs),
+            "free, an eighth alone": self.free([ranked[:: min(8, half)]]),
+            "in step": self.in_step(group, round_bytes),
+            "in step, without the slowest quarter": self.in_step(ranked[-kept:], round_bytes),
+            "in step, without the fastest quarter": self.in_step(ranked[:kept], round_bytes),
+        }
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("position", type=int)
-    parser.add_argument("port", type=int)
-    parser.add_argument("hosts", nargs="+")
-    parser.add_argument("--megabytes", type=int, default=1000, help="that each host sends in all")
-    print(f"{bare_rate(**vars(parser.parse_args())) / 1e6:.0f} MB/s")
+def link_rates(test: list[dict]) -> dict[tuple[int, int], float]:
+    """Bytes a second, by sender and receiver."""
+    return {
+        (sender, it["position"]): count / it["seconds"]
+        for it in test
+        for sender, count in it["received"]
+    }
 
 
-if __name__ == "__main__":
-    main()
+def own_rates(test: list[dict]) -> dict[int, float]:
+    """For each host, the lesser of the rates at which it sent and received."""
+    sent, received = defaultdict[int, float](float), defaultdict[int, float](float)
+    for (sender, receiver), rate in link_rates(test).items():
+        sent[sender] += rate
+        received[receiver] += rate
+    return {position: min(sent[position], rate) for position, rate in received.items()}
+
+
+def mean_rate(test: list[dict]) -> float:
+    """The mean host's bytes, over the time until the last was done."""
+    received = sum(count for it in test for _, count in it["received"])
+    return received / len(test) / max(it["seconds"] for it in test)

@@ -1,42 +1,37 @@
-"""Trains in network namespaces with capped links, and compares an epoch with its floors.
+"""Runs on_machines.py on one host, in network namespaces with capped links and uneven cores.
 
-    .venv/bin/python benchmarks/capped_links.py DATASET --layers 8 [--machines 6 --rate 85]
-        [--racks 2 --oversubscription 4]
-        [--rival old=OLD/stratum --rival new=NEW/stratum,training.precision=int8 --turns 3]
+    .venv/bin/python benchmarks/capped_links.py DATASET --layers 8 [--machines 8 --rate 85]
+        [--pauses drawn] [--racks 2 --oversubscription 4]
+        [--rival old=OLD/stratum --rival new=NEW/stratum --turns 3]
 
 It needs root and iproute2. The machines divide the cores that it may use, or share them if they
 are too few. Each has one link to its rack's bridge, and each rack one uplink, capped each way.
-An epoch has two floors: the seconds that bare TCP takes for the busiest
-machine's bytes, and the busiest machine's processor seconds for each core. With racks, the first
-is what the links or the uplinks take at their caps. `--unevenness` draws
-every link's rate anew several times a second. The results are a line of JSON each.
+`--unevenness` draws every link's rate anew several times a second, and pauses.py explains
+`--pauses`. Each machine has one partition in one stage, unless the plan is `--unpinned`.
+Further options are those of on_machines.py. It prints the tables of where_time_goes.py, in which
+a paused machine counts as idle.
 """
 
 import argparse
-import json
 import os
 import random
-import statistics
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-from collections import Counter
 from dataclasses import dataclass
-from itertools import pairwise, product
+from itertools import product
 from pathlib import Path
 
-import psutil
+import pauses
+from machines_table import print_records
+from on_machines import add_turn_options, machine_name, rack_of
+from runs import BINARY, write_job
 
-from across_machines import Rival
-from main_job import add_job_options, job_for
-from real_machines import link_bytes
-from runs import BINARY, recorded, saved_epochs, seconds_by_work, write_job
-
-SWITCH, PORT = "192.0.2.254", 9000
+SWITCH = "192.0.2.254"
 REDRAW_SECONDS = 0.25
-BARE_SECONDS = 2
+OWN_PROCESSES = ["unshare", "--pid", "--mount-proc", "--kill-child"]
 
 
 def sh(command: str) -> None:
@@ -58,9 +53,10 @@ class Machine:
         for step in (f"addr add {self.address}/24 dev eth0", "link set eth0 up", "link set lo up"):
             sh(f"ip -n {name} {step}")
 
-    def start(self, *command, **streams) -> subprocess.Popen:
-        pinned = ["taskset", "-c", ",".join(map(str, self.cores)), *map(str, command)]
-        return subprocess.Popen(["ip", "netns", "exec", self.name, *pinned], **streams)
+    def start(self, command: list[str]) -> subprocess.Popen:
+        """The command sees only its own processes, as on a machine of its own."""
+        pinned = ["taskset", "-c", ",".join(map(str, self.cores)), *command]
+        return subprocess.Popen(["ip", "netns", "exec", self.name, *OWN_PROCESSES, *pinned])
 
 
 def lay_network(count: int, racks: int, mtu: int) -> list[Machine]:
@@ -77,10 +73,10 @@ def lay_network(count: int, racks: int, mtu: int) -> list[Machine]:
     each = len(cores) // count
     machines = [
         Machine(
-            f"m{at}",
+            machine_name(at + 1),
             f"192.0.2.{at + 1}",
             cores[at * each :][:each] or cores,
-            f"r{at * racks // count}",
+            rack_of(at + 1, count, racks),
         )
         for at in range(count)
     ]
@@ -110,119 +106,60 @@ def cap_links(machines: list[Machine], rate: float, unevenness: float, queue: st
         time.sleep(REDRAW_SECONDS)
 
 
-def bare_rate(machines: list[Machine], rate: float) -> float:
-    """The bytes a second that plain TCP carries to each machine, when all send to all."""
-    script, hosts = Path(__file__).with_name("bare_link.py"), [it.address for it in machines]
-    rest = [PORT - 1, *hosts, "--megabytes", round(BARE_SECONDS * rate)]
-    senders = [
-        machine.start(sys.executable, script, at, *rest, stdout=subprocess.PIPE)
-        for at, machine in enumerate(machines)
+def make_credentials(binary: str, folder: Path) -> Path:
+    """Any run's will do, so a tiny one is trained."""
+    job = {"dataset": "tiny", "model": {"kind": "gcnii", "num_layers": 1, "hidden_channels": 16}}
+    path = write_job(folder, "tiny-run", job | {"training": {"epochs": 1}})
+    for command in (["generate", folder / "tiny", "--vertices", "1000"], ["train", path]):
+        subprocess.run([binary, *command], check=True, capture_output=True)
+    return folder / "tiny-run/credentials"
+
+
+def run_everywhere(machines: list[Machine], shared: list[str], options: argparse.Namespace) -> None:
+    script = [sys.executable, str(Path(__file__).with_name("on_machines.py"))]
+    rest = [SWITCH, *(it.address for it in machines), *shared]
+    submitter = subprocess.Popen([*script, "0", *rest])
+    processes = [it.start([*script, str(at), *rest]) for at, it in enumerate(machines, 1)]
+    losses = []
+    if options.pauses == "drawn":
+        losses = pauses.drawn(len(machines))
+    elif options.pauses:
+        losses = pauses.traced(Path(options.pauses), len(machines))
+    dealers = [
+        pauses.Dealer(process.pid, own, options.pause_ms / 1000, seed)
+        for seed, (process, own) in enumerate(zip(processes, losses, strict=False))
     ]
-    return 1e6 * statistics.mean(float(it.communicate()[0].split()[0]) for it in senders)
-
-
-def busy_seconds(agent: subprocess.Popen) -> float:
-    """The processor time so far of an agent and all that it has started, in the kernel too."""
-    family = psutil.Process(agent.pid).children(recursive=True)
-    return sum(sum(process.cpu_times()[:2]) for process in family)
-
-
-def train(rival: Rival, job: Path, machines: list[Machine], epochs: int) -> float:
-    """Returns the busiest machine's processor seconds for each core in an epoch."""
-    run, log, busy = job.with_suffix(""), job.with_suffix(".log"), []
-    with log.open("w") as output:
-        submitter = subprocess.Popen([rival.binary, "train", job], stdout=output, stderr=output)
-        while submitter.poll() is None and "--join" not in log.read_text():
-            time.sleep(0.05)
-        join = [rival.binary, "agent", "--join", f"{SWITCH}:{PORT}", "--exit-when-done"]
-        join += ["--credentials", run / "credentials"]
-        agents, usage = [], subprocess.check_output([rival.binary, "agent", "--help"], text=True)
-        for it in machines:
-            place = ["--name", it.name, "--dir", run.with_name(it.name)]
-            rack = ["--rack", it.rack] if "--rack" in usage else []
-            agents.append(it.start(*join, *place, *rack, stderr=output))
-    # Nodes end with the last save, so it is no mark.
-    for mark in (1, epochs - 1):
-        while submitter.poll() is None and len(saved_epochs(run)) < mark:
-            time.sleep(0.02)
-        busy.append([busy_seconds(agent) for agent in agents])
-    if submitter.wait() != 0:
-        sys.exit(log.read_text())
-    for agent in agents:
-        agent.wait()
-    by_cores = Counter()
-    for machine, first, last in zip(machines, *busy, strict=True):
-        by_cores[tuple(machine.cores)] += last - first
-    return max(by_cores.values()) / (epochs - 2) / len(machines[0].cores)
-
-
-def measure(
-    rival: Rival, options: argparse.Namespace, machines: list[Machine], bare: float
-) -> dict:
-    """Epochs count from one save to the next, so the first is left out."""
-    cluster = {"launcher": "manual", "listen": f"{SWITCH}:{PORT}", "machines": len(machines)}
-    job = job_for(options.dataset.resolve(), options, cluster)
-    job["plan"] = {"partitions": len(machines), "stages": 1} | job["plan"]
-    for table, key, value in rival.settings:
-        job[table][key] = value
-    job["cluster"]["nodes"] = job["plan"]["partitions"] * job["plan"]["stages"]
-    with tempfile.TemporaryDirectory() as folder:
-        run = Path(folder, "run")
-        cores = train(rival, write_job(run.parent, run.name, job), machines, options.epochs)
-        epochs, links, work = (
-            saved_epochs(run),
-            link_bytes(recorded(run, "nodes")),
-            seconds_by_work(run),
+    for dealer in dealers:
+        dealer.start()
+    if submitter.wait():
+        sys.exit(1)
+    if dealers:
+        percent = 100 / (time.monotonic() - dealers[0].began)
+        each = (
+            f"{it.stopped_seconds * percent:.0f} ({it.due_seconds * percent:.0f})" for it in dealers
         )
-        plan, rack_of = recorded(run, "plan"), {it.name: it.rack for it in machines}
-        crossed = sum(
-            count
-            for node in recorded(run, "nodes")
-            for to, count in node["bytes_sent"].items()
-            if rack_of[to] != rack_of[node["machine"]]
-        )
-    seconds = [later["time"] - earlier["time"] for earlier, later in pairwise(epochs)]
-    epoch, link = statistics.mean(seconds), max(links) / bare
-    if options.racks > 1:
-        uplinks = options.rate * len(machines) / options.oversubscription
-        link = max(max(links) / options.rate, crossed / uplinks) / 1e6
-    figures = {"epoch": epoch, "link_floor": link, "core_floor": cores}
-    return {
-        "rival": rival.name,
-        **{f"{name}_seconds": round(value, 3) for name, value in figures.items()},
-        "over_floor": round(epoch / max(link, cores), 3),
-        "bare_bytes_a_second": round(bare),
-        "mean_link_bytes": round(statistics.mean(links)),
-        "bytes_between_racks": crossed,
-        "plan": {
-            key: plan.get(key)
-            for key in ("epoch_seconds", "relays", "uplink_bytes_per_second", "delta_coded_share")
-        },
-        "seconds_by_work": {kind: round(spent, 2) for kind, spent in work.items() if spent > 0.005},
-        "weights_sha256": epochs[-1]["weights_sha256"][:12],
-    }
+        print("% of its time that each machine was paused (and was to be):", *each)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0], allow_abbrev=False)
     parser.add_argument("dataset", type=Path)
     parser.add_argument("--machines", type=int, default=6)
     parser.add_argument("--rate", type=float, default=85, help="each link's MB/s")
     parser.add_argument("--unevenness", type=float, default=0.3, help="as a share of the rate")
     parser.add_argument("--mtu", type=int, default=60_000)
     parser.add_argument("--queue", default="16mb", help="of each link; slow ones need less")
-    parser.add_argument("--racks", type=int, default=1)
     parser.add_argument("--oversubscription", type=float, default=4, help="of each rack's uplink")
-    parser.add_argument("--rival", type=Rival.parse, action="append")
-    parser.add_argument("--turns", type=int, default=1)
-    add_job_options(parser)
+    parser.add_argument("--pauses", metavar="TRACE", help="a CSV file, or `drawn`")
+    parser.add_argument("--pause-ms", type=float, default=20, help="the mean long pause")
+    parser.add_argument("--unpinned", action="store_true", help="leaves the plan to the planner")
+    parser.add_argument("--records", type=Path, metavar="FOLDER", help="keeps them there")
+    passed_on = parser.parse_known_args()[1]
+    add_turn_options(parser)
     options = parser.parse_args()
-    if options.epochs < 3:
-        parser.error("it takes at least 3 epochs")
     if os.getpid() != 1:
         # Namespaces of its own end with it, and so does every process in them.
-        apart = ["unshare", "--mount", "--net", "--pid", "--mount-proc", "--kill-child"]
-        os.execvp("unshare", [*apart, sys.executable, *sys.argv])
+        os.execvp("unshare", [*OWN_PROCESSES, "--net", sys.executable, *sys.argv])
 
     machines = lay_network(options.machines, options.racks, options.mtu)
     uplink = options.rate * options.machines / options.racks / options.oversubscription
@@ -230,10 +167,20 @@ def main() -> None:
         sh("tc " + shaping(f"r{rack}{way}", uplink, options.queue))
     caps = (machines, options.rate, options.unevenness, options.queue)
     threading.Thread(target=cap_links, args=caps, daemon=True).start()
-    for _ in range(options.turns):
-        bare = bare_rate(machines, options.rate)
-        for rival in options.rival or [Rival("stratum", str(BINARY), [])]:
-            print(json.dumps(measure(rival, options, machines, bare)), flush=True)
+    with tempfile.TemporaryDirectory() as name:
+        folder, first = Path(name), options.rival[0].binary if options.rival else str(BINARY)
+        records = options.records or folder / "records"
+        shared = [f"--dataset={options.dataset}", f"--scratch={folder}", f"--records={records}"]
+        shared += [f"--credentials={make_credentials(first, folder)}"]
+        if not options.rival:
+            shared += [f"--rival=stratum={BINARY}"]
+        if not options.unpinned:
+            shared += [
+                f"--set={key}={len(machines)}" for key in ("cluster.nodes", "plan.partitions")
+            ]
+            shared += ["--set=plan.stages=1"]
+        run_everywhere(machines, shared + passed_on, options)
+        print_records(records)
 
 
 if __name__ == "__main__":

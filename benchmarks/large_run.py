@@ -16,14 +16,23 @@ import argparse
 import json
 import os
 import shutil
+import statistics
 import subprocess
 import sys
 import time
 from pathlib import Path
 
 from main_job import add_job_options, job_for
-from real_machines import summary
-from runs import BINARY, events, saved_epochs, stratum, write_job
+from runs import (
+    BINARY,
+    events,
+    link_bytes,
+    recorded,
+    saved_epochs,
+    seconds_by_work,
+    stratum,
+    write_job,
+)
 
 MILESTONES = ("epoch_saved", "stalled", "resumed", "replanned", "recomputed")
 
@@ -61,6 +70,30 @@ def serve(options: argparse.Namespace) -> None:
     timed("agent", "--join", options.listen, "--credentials", options.credentials, *own)
 
 
+def summary(run: Path, began: float) -> dict:
+    plan, nodes = recorded(run, "plan"), recorded(run, "nodes")
+    epochs, links = saved_epochs(run), link_bytes(nodes).values()
+    loaded = events(run, "node_started")[len(nodes) - 1]["time"]
+    return {
+        "grid": f"{plan['partitions']}x{plan['stages']}",
+        "machines": len(links),
+        "epoch_seconds": [round(epoch["seconds"], 1) for epoch in epochs],
+        "predicted_seconds": round(plan["epoch_seconds"], 2),
+        "seconds_by_work": {kind: round(spent, 2) for kind, spent in seconds_by_work(run).items()},
+        "seconds_to_load": round(loaded - began, 1),
+        "seconds_to_first_save": round(epochs[0]["time"] - began, 1),
+        "bytes_between_nodes": epochs[-1]["bytes_between_nodes"],
+        "predicted_bytes": plan["expected_bytes"],
+        "most_bytes": plan["bytes_between_nodes"],
+        "mean_link_bytes": round(statistics.mean(links)),
+        "busiest_link_bytes": max(links),
+        "peak_node_bytes": epochs[-1]["peak_node_bytes"],
+        "predicted_peak_bytes": plan["peak_node_bytes"],
+        "stalls": len(events(run, "stalled")),
+        "weights_sha256": [epoch["weights_sha256"][:12] for epoch in epochs[:3]],
+    }
+
+
 def submit(options: argparse.Namespace) -> None:
     run, machines = options.folder / "run", options.machines
     cluster = {"launcher": "manual", "listen": options.listen, "replace_after_seconds": 20}
@@ -70,8 +103,7 @@ def submit(options: argparse.Namespace) -> None:
     began = time.time()
     cost = timed("train", write_job(options.folder, run.name, job))
     times = {kind: [round(it["time"] - began) for it in events(run, kind)] for kind in MILESTONES}
-    seconds = [round(epoch["seconds"], 1) for epoch in saved_epochs(run)]
-    print(json.dumps(cost | summary(run, 0, began) | times | {"epoch_seconds": seconds}))
+    print(json.dumps(cost | summary(run, began) | times))
     if [check["same"] for check in events(run, "recomputed")] != [True]:
         sys.exit("the last epoch was NOT trained again to the same bits")
 

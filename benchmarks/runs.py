@@ -45,11 +45,11 @@ def recorded(run: Path, name: str):
     return json.loads((run / f"{name}.json").read_text())
 
 
-def events(run: Path, kind: str) -> list[dict]:
-    """The events of one kind so far."""
+def events(run: Path, kind: str | None = None) -> list[dict]:
+    """The events so far, or those of one kind."""
     log = run / "events.jsonl"
     lines = log.read_text().split("\n")[:-1] if log.exists() else []
-    return [event for event in map(json.loads, lines) if event["event"] == kind]
+    return [event for event in map(json.loads, lines) if kind in (None, event["event"])]
 
 
 def saved_epochs(run: Path) -> list[dict]:
@@ -66,6 +66,15 @@ def seconds_by_work(run: Path) -> Counter:
     for node in nodes:
         work.update({kind: seconds / partitions for kind, seconds in node["seconds"].items()})
     return work
+
+
+def link_bytes(nodes: list[dict]) -> dict[str, int]:
+    """What each machine sent to others in the last epoch."""
+    sent = Counter()
+    for node in nodes:
+        here = node["machine"]
+        sent[here] += sum(count for to, count in node["bytes_sent"].items() if to != here)
+    return sent
 
 
 class Training:

@@ -2,7 +2,7 @@
 
     .venv/bin/python benchmarks/scaling.py
 
-scaling.json holds figures from real_machines.py, by precision and by the machines offered.
+scaling.json holds figures from separate machines, by precision and by the machines offered.
 """
 
 import json

@@ -58,6 +58,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 
 - [baseline](baseline.md): the first complete run, which later versions are measured against.
 - [where-the-time-goes](where-the-time-goes.md): the main job beside its limit, phase by phase, its hard cases, and what to speed up first.
+- [measuring-on-machines](measuring-on-machines.md): the same table for separate machines, the bare all-to-all as their limit, and their pauses on one host.
 - [speed](speed.md): tuning the main job, side by side with PyTorch Geometric.
 - [processor-time](processor-time.md): where an epoch's core-seconds go, prefetching, and TLS without copies.
 - [products-at-the-limit](products-at-the-limit.md): binning a gradient as its product ends, AMX, and merging threads' sums.

@@ -11,7 +11,7 @@ Read from the bottom up:
 - `inputs.py`, `kinds.py`, `pairs.py` and `draws.py` are what it can be given or draw, and
   `rewrites.py` is library code in a form that can be traced.
 - `state.py` refuses what the user's code changes between calls, and `outside.py` what it asks of
-  the system, unless `ignore_state` lists it.
+  the system, unless `ignore_state` lists it. `lazy.py` lets both look at any object.
 - `layers.py` cuts the result into layers, and `model.py` writes it down.
 - `loss.py` and `optimizer.py` do the same for the rest of a training loop.
 - `arguments.py` refuses a `forward` that would not get what it asks for.

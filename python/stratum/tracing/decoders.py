@@ -8,6 +8,7 @@ import contextlib
 import functools
 import inspect
 import re
+import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -18,6 +19,7 @@ from stratum._command import warn
 from stratum.tracing import arguments, outside
 from stratum.tracing.inputs import GraphShape
 from stratum.tracing.layers import needed
+from stratum.tracing.lazy import asked, is_a, is_routine
 from stratum.tracing.module import Call, functions_entered, same_draws, taken_by
 from stratum.tracing.refusal import Unsupported, is_users_module
 from stratum.tracing.state import borrowed, kept
@@ -105,7 +107,7 @@ def _scorers(module: Module) -> Iterator[Named]:
         if path and (hasattr(part, "propagate") or "Loss" in kind.__name__):
             continue
         for name, held in vars(part).items():
-            is_function = inspect.isroutine(held) or isinstance(held, functools.partial)
+            is_function = is_routine(held) or is_a(held, functools.partial)
             if is_function and name != "forward" and _may_score(name, []):
                 yield f"{path}.{name}".lstrip("."), held
         for name, function in inspect.getmembers(kind, _is_written_in_python):
@@ -163,7 +165,7 @@ def _reads_more_than_products(
 
 
 def _is_written_in_python(member: Any) -> bool:
-    return inspect.isfunction(getattr(member, "__func__", member))
+    return is_a(asked(member, "__func__", member), types.FunctionType)
 
 
 def _may_score(name: str, needs: list[str]) -> bool:

@@ -32,6 +32,7 @@ from stratum.tracing.kinds import (
     is_made_by_to_hetero,
 )
 from stratum.tracing.layers import needed
+from stratum.tracing.lazy import asked, attributes, is_a
 from stratum.tracing.loop import Offer
 from stratum.tracing.operations import Operations, Value
 from stratum.tracing.prepared import unprepare
@@ -169,7 +170,8 @@ def forget_caches(module: Module, graph: GraphShape) -> list[tuple[Module, str]]
             if name in _PYG_CACHES and hasattr(part, "propagate"):
                 vars(part)[name] = None
             elif name.startswith("_cached_"):
-                sizes = (size for it in tree_leaves(held) for size in getattr(it, "shape", ()))
+                shapes = (asked(it, "shape") for it in tree_leaves(held))
+                sizes = (size for it in shapes if is_a(it, tuple) for size in it)
                 if max(sizes, default=0) >= max(min(graph.vertices, graph.edges), 1):
                     vars(part)[name] = None
                     own.append((part, name))
@@ -219,9 +221,9 @@ def materialize(module: Module, graph: GraphShape) -> None:
     for part in grown:
         part.train(training)
     # A lazy part has noted its sizes, and dropped the hook that found them.
-    for part, (attributes, hooks) in zip(lazy, afterwards, strict=True):
-        vars(part).update({name: it for name, it in attributes.items() if type(it) in _SIZES})
-        for name in [it for it in vars(part) if it.endswith("_hook") and it not in attributes]:
+    for part, (noted, hooks) in zip(lazy, afterwards, strict=True):
+        vars(part).update({name: it for name, it in noted.items() if type(it) in _SIZES})
+        for name in [it for it in vars(part) if it.endswith("_hook") and it not in noted]:
             vars(part).pop(name).remove()
         for key in part._forward_pre_hooks.keys() - hooks.keys():
             del part._forward_pre_hooks[key]
@@ -458,7 +460,7 @@ def _noting_results(found: list[tuple[str, Any]]) -> contextlib.AbstractContextM
 
     def listen(frame: types.FrameType, event: str, result: Any) -> None:
         if event == "return" and frame.f_back and is_users(frame.f_back) and not is_users(frame):
-            is_object = hasattr(result, "__dict__") and not isinstance(result, torch.Tensor)
+            is_object = attributes(result) is not None and not is_a(result, torch.Tensor)
             found.extend([(f"{frame.f_code.co_name}()", result)] * is_object)
 
     return outside.profiled(listen)

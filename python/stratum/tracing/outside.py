@@ -28,6 +28,7 @@ import numpy as np
 import torch
 
 from stratum.errors import UnsupportedOperationError
+from stratum.tracing.lazy import is_a
 from stratum.tracing.refusal import is_users, module_of, quoted
 from stratum.tracing.state import by_attributes, listed, names_in, own_modules, reachable, remedy
 
@@ -86,7 +87,7 @@ class _Watch:
         held = [*reachable(loss, name="loss"), *reachable(module, name="self")]
         # Each is kept, or another object could get its `id`.
         self.held = {id(it): (path, it) for path, it in held}
-        self.stepper = next((path for path, it in held if isinstance(it, _STEPPERS)), "")
+        self.stepper = next((path for path, it in held if is_a(it, _STEPPERS)), "")
         self.seen: dict[int, CodeType] = {}
         self.shared = _shared_memory()
         self.refusal = ""
@@ -128,11 +129,11 @@ class _Watch:
     def _is_shared(self, thing: Any) -> bool:
         if type(thing) is torch.Tensor and thing.layout == torch.strided:
             address = thing.data_ptr()
-        elif isinstance(thing, np.ndarray | memoryview | ctypes.Array | ctypes._SimpleCData):
+        elif is_a(thing, np.ndarray | memoryview | ctypes.Array | ctypes._SimpleCData):
             address = np.asarray(thing).ctypes.data
         else:
             return False
-        return isinstance(thing, np.memmap) or any(address in it for it in self.shared)
+        return is_a(thing, np.memmap) or any(address in it for it in self.shared)
 
     def _leaving(self, innermost: FrameType, name: str, receiver: Any) -> None:
         """The way out is named as the user's code took it: by the object, or else the function."""
@@ -177,9 +178,9 @@ def _leads_outside(function: Any) -> bool:
     if name in _OF_FILES:
         return True
     if name in _CALENDAR:
-        return isinstance(owner, type) and issubclass(owner, datetime.date)
+        return is_a(owner, type) and issubclass(owner, datetime.date)
     if (function.__module__ or type(owner).__module__) in _SYSTEM:
-        return name not in _HARMLESS and not isinstance(owner, io.StringIO | io.BytesIO)
+        return name not in _HARMLESS and not is_a(owner, io.StringIO | io.BytesIO)
     return False
 
 
@@ -193,15 +194,15 @@ def _named_by(frame: FrameType) -> Iterator[tuple[str, Any]]:
     named, names = names_in(frame.f_code)
     scope = {it: sys.modules[it] for it in names if it in sys.modules}
     scope |= {it: frame.f_globals[it] for it in named if it in frame.f_globals} | frame.f_locals
-    found = list(by_attributes(scope.items(), names, lambda it: not isinstance(it, torch.Tensor)))
+    found = list(by_attributes(scope.items(), names, lambda it: not is_a(it, torch.Tensor)))
     for path, thing in found:
         yield path, thing
-        if isinstance(thing, dict | list | tuple):
-            entries = thing.values() if isinstance(thing, dict) else thing
+        if is_a(thing, dict | list | tuple):
+            entries = thing.values() if is_a(thing, dict) else thing
             some = itertools.islice(entries, _MOST_ENTRIES)
-            yield from ((path, it) for it in some if not isinstance(it, type))
+            yield from ((path, it) for it in some if not is_a(it, type))
     # numpy and pandas read the clock for these words.
-    words = {it for it in (*frame.f_code.co_consts, *names) if isinstance(it, str)}
+    words = {it for it in (*frame.f_code.co_consts, *names) if is_a(it, str)}
     words |= {it for _, it in found if type(it) is str}
     if words & _CALENDAR:
         yield from ((it, datetime.date.today) for it in sorted(words) if _DATES.match(it))
@@ -209,14 +210,14 @@ def _named_by(frame: FrameType) -> Iterator[tuple[str, Any]]:
 
 def _is_unheard(thing: Any) -> bool:
     """Whether it leads outside without a call that a profiler hears of."""
-    if isinstance(thing, functools.partial):
-        is_native = isinstance(thing.func, BuiltinFunctionType)
+    if is_a(thing, functools.partial):
+        is_native = is_a(thing.func, BuiltinFunctionType)
         return _leads_outside(thing.func) if is_native else _is_unheard(thing.func)
-    if isinstance(thing, type):
+    if is_a(thing, type):
         return issubclass(thing, io.FileIO) or thing.__module__ in ("mmap", "_socket", "sqlite3")
-    if isinstance(thing, BuiltinFunctionType):
+    if is_a(thing, BuiltinFunctionType):
         return bool(thing == datetime.date.today)
-    is_native = isinstance(thing, ctypes.CDLL | ctypes._CFuncPtr)  # type: ignore[attr-defined]
+    is_native = is_a(thing, ctypes.CDLL | ctypes._CFuncPtr)  # type: ignore[attr-defined]
     return is_native or str(type(thing).__module__).startswith(_FOREIGN)
 
 

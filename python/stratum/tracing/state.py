@@ -11,7 +11,6 @@ import dis
 import enum
 import functools
 import gc
-import inspect
 import io
 import itertools
 import operator
@@ -36,6 +35,7 @@ from torch.nn import Module
 from torch.nn.parameter import is_lazy
 from torch.utils._pytree import tree_leaves
 
+from stratum.tracing.lazy import asked, attributes, is_a, is_routine
 from stratum.tracing.refusal import Unsupported, is_users_module
 
 # Anything larger is data, and no counter.
@@ -78,16 +78,17 @@ class Slot:
     name: str
 
     def get(self) -> Any:
-        if isinstance(self.owner, dict):
+        if is_a(self.owner, dict):
             return self.owner.get(self.name, _EMPTY)
-        if isinstance(self.owner, type):
+        if is_a(self.owner, type):
             return vars(self.owner).get(self.name, _EMPTY)
+        # An empty slot would be asked of the owner's `__getattr__`.
         with contextlib.suppress(AttributeError, ValueError):
-            return getattr(self.owner, self.name)
+            return object.__getattribute__(self.owner, self.name)
         return _EMPTY
 
     def set(self, value: Any) -> None:
-        is_dict = isinstance(self.owner, dict)
+        is_dict = is_a(self.owner, dict)
         if value is _EMPTY:
             (operator.delitem if is_dict else delattr)(self.owner, self.name)
         else:
@@ -99,7 +100,7 @@ def names_in(code: types.CodeType) -> tuple[tuple[str, ...], tuple[str, ...]]:
     """The globals that some code names, and all the names of globals and attributes in it."""
     own = [it.argval for it in dis.get_instructions(code) if it.opname.endswith("_GLOBAL")]
     every = list(code.co_names)
-    for inner in (names_in(it) for it in code.co_consts if isinstance(it, types.CodeType)):
+    for inner in (names_in(it) for it in code.co_consts if is_a(it, types.CodeType)):
         own, every = [*own, *inner[0]], [*every, *inner[1]]
     return tuple(dict.fromkeys(own)), tuple(dict.fromkeys(every))
 
@@ -107,15 +108,20 @@ def names_in(code: types.CodeType) -> tuple[tuple[str, ...], tuple[str, ...]]:
 def own_modules(root: Any) -> Callable[[Any], bool]:
     """Tells by its name whether a Python module is the user's, or of the package of `root`."""
     roots = root[:_MOST_ENTRIES] if type(root) in (list, tuple) else [root]
-    packages = {str(getattr(it, "__module__", "")).partition(".")[0] for it in roots}
+    packages = {str(asked(it, "__module__", "")).partition(".")[0] for it in roots}
 
     @functools.cache
     def is_own(module: Any) -> bool:
-        file = str(getattr(sys.modules.get(module), "__file__", ""))
+        file = str((attributes(sys.modules.get(module)) or {}).get("__file__"))
         is_foreign = "-packages" in file and module.partition(".")[0] not in packages
         return is_users_module(str(module)) and not is_foreign
 
     return is_own
+
+
+def _name_of(module: types.ModuleType) -> Any:
+    """Asking a lazy module would import it."""
+    return (attributes(module) or {}).get("__name__", "builtins")
 
 
 class _Walk:
@@ -123,49 +129,51 @@ class _Walk:
         self.into_classes, self.is_own = into_classes, own_modules(root)
 
     def is_holder(self, thing: Any) -> bool:
-        is_open = isinstance(thing, _LIBRARY_HOLDERS) or self.is_own(type(thing).__module__)
-        return is_open and not isinstance(thing, type | torch.Tensor)
+        is_open = is_a(thing, _LIBRARY_HOLDERS) or self.is_own(type(thing).__module__)
+        return is_open and not is_a(thing, type | torch.Tensor)
 
     def within(self, path: str, thing: Any) -> Iterator[tuple[str, Any]]:
-        if isinstance(thing, Slot):
+        if is_a(thing, Slot):
             yield path, thing.get()
-        elif isinstance(thing, (*_CONTAINERS, tuple)):
+        elif is_a(thing, (*_CONTAINERS, tuple)):
             if len(thing) <= _MOST_ENTRIES:
-                entries = thing.items() if isinstance(thing, dict) else enumerate(thing)
+                entries = thing.items() if is_a(thing, dict) else enumerate(thing)
                 for key, it in list(entries):
-                    if not isinstance(it, Number | str):
-                        yield f"{path}[{key if isinstance(key, int | str) else id(key)!r}]", it
-        elif isinstance(thing, ContextVar):
+                    if not is_a(it, Number | str):
+                        yield f"{path}[{key if is_a(key, int | str) else id(key)!r}]", it
+        elif is_a(thing, ContextVar):
             with contextlib.suppress(LookupError):
                 yield path, thing.get()
-        elif isinstance(thing, types.FunctionType):
+        elif is_a(thing, types.FunctionType):
             yield from self._within_function(path, thing)
-        elif isinstance(thing, functools.partial):
+        elif is_a(thing, functools.partial):
             yield from ((f"{path}.{it}", getattr(thing, it)) for it in ("func", "args", "keywords"))
-        elif isinstance(thing, staticmethod | classmethod | property):
-            yield path, thing.fget if isinstance(thing, property) else thing.__func__
-        elif isinstance(thing, type):
+        elif is_a(thing, staticmethod | classmethod | property):
+            yield path, thing.fget if is_a(thing, property) else thing.__func__
+        elif is_a(thing, type):
             for base in thing.__mro__ if self.into_classes else ():
                 for name in list(vars(base)) if self.is_own(base.__module__) else ():
                     yield f"{base.__name__}.{name}", Slot(base, name)
-        elif inspect.isroutine(thing):
-            yield path, getattr(thing, "__func__", None)
-            yield path, getattr(thing, "__self__", None)
+        elif is_routine(thing):
+            yield path, asked(thing, "__func__")
+            yield path, asked(thing, "__self__")
         elif str(type(thing).__module__).startswith("scipy.stats"):
             yield f"{path}.random_state", getattr(thing, "random_state", None)
         if self.is_holder(thing):
             yield from self._within_holder(f"{path}." if path else "", thing)
 
     def _within_holder(self, prefix: str, thing: Any) -> Iterator[tuple[str, Any]]:
-        for name, value in list(getattr(thing, "__dict__", {}).items()):
-            if isinstance(thing, Module) and name in (*_TENSOR_TABLES, "_modules"):
+        for name, value in list((attributes(thing) or {}).items()):
+            if is_a(thing, Module) and name in (*_TENSOR_TABLES, "_modules"):
                 yield from ((prefix + key, it) for key, it in value.items())
             else:
                 yield f"{prefix}{name}", value
         if self.is_own(type(thing).__module__):
             yield "", type(thing)
             for base in (it for it in type(thing).__mro__ if "__slots__" in vars(it)):
-                slots = (k for k, it in vars(base).items() if inspect.ismemberdescriptor(it))
+                slots = (
+                    k for k, it in vars(base).items() if type(it) is types.MemberDescriptorType
+                )
                 yield from ((prefix + name, Slot(thing, name)) for name in slots)
 
     def _within_function(self, path: str, function: Any) -> Iterator[tuple[str, Any]]:
@@ -179,19 +187,19 @@ class _Walk:
             yield prefix + name, getattr(function, name)
         if not self.is_own(function.__globals__.get("__name__")):
             return
-        named, attributes = names_in(code)
+        named, every = names_in(code)
         for name in named:
             yield name, Slot(function.__globals__, name)
             found = function.__globals__.get(name)
-            if self.into_classes and inspect.ismodule(found) and self.is_own(found.__name__):
-                inside = (it for it in attributes if it in vars(found))
-                yield from ((f"{name}.{it}", Slot(vars(found), it)) for it in inside)
+            if self.into_classes and is_a(found, types.ModuleType) and self.is_own(_name_of(found)):
+                held = attributes(found)
+                yield from ((f"{name}.{it}", Slot(held, it)) for it in every if it in held)
 
     def __call__(self, root: Any, name: str = "") -> Iterator[tuple[str, Any]]:
         seen, waiting = {}, deque([(name, root)])
         while waiting:
             path, thing = waiting.popleft()
-            if isinstance(thing, Number | torch.Tensor) or type(thing) in (str, bytes):
+            if is_a(thing, Number | torch.Tensor) or type(thing) in (str, bytes):
                 yield path, thing
             elif thing is not None and id(thing) not in seen:
                 seen[id(thing)] = thing
@@ -207,7 +215,7 @@ def reachable(root: Any, into_classes: bool = True, name: str = "") -> Iterator[
 
 def names_any(root: Any, names: set[str]) -> bool:
     """Whether the user's own code that `root` leads to has one of those names."""
-    codes = (it.__code__ for _, it in reachable(root) if isinstance(it, types.FunctionType))
+    codes = (it.__code__ for _, it in reachable(root) if is_a(it, types.FunctionType))
     return any(names & {*names_in(it)[1]} for it in codes if "-packages" not in it.co_filename)
 
 
@@ -221,8 +229,8 @@ def by_attributes(
         yield path, thing
         if id(thing) not in seen and enters(thing):
             seen[id(thing)] = thing
-            kinds = (thing if isinstance(thing, type) else type(thing)).__mro__
-            for held in (getattr(it, "__dict__", {}) for it in (thing, *kinds)):
+            kinds = (thing if is_a(thing, type) else type(thing)).__mro__
+            for held in (attributes(it) or {} for it in (thing, *kinds)):
                 waiting += ((f"{path}.{it}", held[it]) for it in sorted(held.keys() & names))
 
 
@@ -239,13 +247,13 @@ def readings(
     walk, found = _Walk(root, True), defaultdict[str, list[Any]](list)
     things = list(walk(root, name))
     for path, thing in [*things, *_in_libraries(things, returned, walk)]:
-        if not (isinstance(thing, Slot) or path.endswith("num_batches_tracked")):
+        if not (is_a(thing, Slot) or path.endswith("num_batches_tracked")):
             parts = []
             if walk.is_holder(thing):
                 # The walk passes over an attribute that is None, or that it has met already.
-                for attribute in [*getattr(thing, "__dict__", ())]:
+                for attribute in [*(attributes(thing) or ())]:
                     found.setdefault(f"{path}.{attribute}".removeprefix("."), [])
-            elif isinstance(thing, torch.Tensor):
+            elif is_a(thing, torch.Tensor):
                 own = getattr(type(thing), "__annotations__", ())
                 for attribute in vars(thing).keys() - own:
                     found[f"{path}.{attribute}"].append(_reading(vars(thing)[attribute]))
@@ -261,42 +269,43 @@ def _in_libraries(
     """Of what a library's module, class or object holds, the part that the user's code names."""
 
     def is_closed(thing: Any) -> bool:
-        is_code = isinstance(thing, type | types.ModuleType)
+        is_code = is_a(thing, type | types.ModuleType)
         if is_code:
-            return not walk.is_own(thing.__module__ if isinstance(thing, type) else thing.__name__)
+            return not walk.is_own(thing.__module__ if is_a(thing, type) else _name_of(thing))
         # A trace's own hooks lead to its recording.
         is_ours = str(type(thing).__module__).startswith("stratum.")
-        is_open = is_ours or isinstance(thing, types.FunctionType) or walk.is_holder(thing)
-        return not is_open and bool(getattr(thing, "__dict__", None)) and not _has_data(thing)
+        is_open = is_ours or is_a(thing, types.FunctionType) or walk.is_holder(thing)
+        return not is_open and bool(attributes(thing)) and not _has_data(thing)
 
-    functions = (it for _, it in things if isinstance(it, types.FunctionType))
+    functions = (it for _, it in things if is_a(it, types.FunctionType))
     own = (it.__code__ for it in functions if walk.is_own(it.__globals__.get("__name__")))
     names = {name for it in own for name in names_in(it)[1]}
     roots = [it for it in things if is_closed(it[1])]
-    known = {id(it) for _, it in things if not isinstance(it, (Number, *_WORDS))}
+    known = {id(it) for _, it in things if not is_a(it, (Number, *_WORDS))}
     given = {id(it) for _, it in returned} - known
     known |= given
     found = by_attributes([*roots, *returned], names, lambda it: id(it) in given or is_closed(it))
-    return (it for it in found if id(it[1]) not in known and not isinstance(it[1], io.IOBase))
+    return (it for it in found if id(it[1]) not in known and not is_a(it[1], io.IOBase))
 
 
 def _outermost_in(thing: Any) -> list[Any]:
     """Of an object that is in use elsewhere, such as a queue, whose depths change by themselves."""
-    return [vars(thing), *(it for it in [*vars(thing).values()] if isinstance(it, _CONTAINERS))]
+    held = attributes(thing)
+    return [held, *(it for it in [*held.values()] if is_a(it, _CONTAINERS))]
 
 
 def _reading(thing: Any) -> Any:
-    if isinstance(thing, (Number, *_WORDS)):
-        return repr(thing) if isinstance(thing, Number) else thing
-    if isinstance(thing, (*_CONTAINERS, tuple)):
+    if is_a(thing, (Number, *_WORDS)):
+        return repr(thing) if is_a(thing, Number) else thing
+    if is_a(thing, (*_CONTAINERS, tuple)):
         entries = _contents(thing) if len(thing) <= _MOST_IN_BULK else ()
         is_plain = (Number, *_WORDS)
-        return len(thing), [_reading(it) if isinstance(it, is_plain) else None for it in entries]
-    if isinstance(thing, types.GeneratorType):
+        return len(thing), [_reading(it) if is_a(it, is_plain) else None for it in entries]
+    if is_a(thing, types.GeneratorType):
         # What a `for` or a `yield from` is in the middle of is no local variable.
         frame, inner = (
             thing.gi_frame,
-            (it for it in gc.get_referents(thing) if isinstance(it, Iterator)),
+            (it for it in gc.get_referents(thing) if is_a(it, Iterator)),
         )
         return frame and (
             frame.f_lasti,
@@ -305,28 +314,28 @@ def _reading(thing: Any) -> Any:
     with contextlib.suppress(Exception):
         if type(thing) in (torch.Tensor, torch.nn.Parameter):
             return _reading(thing.detach().cpu().flatten().contiguous().view(torch.uint8).numpy())
-        if isinstance(thing, (np.ndarray, *_BUFFERS)) and not _is_large_file(thing):
+        if is_a(thing, (np.ndarray, *_BUFFERS)) and not _is_large_file(thing):
             data = np.asarray(thing)
             return _reading([*data.flat]) if data.dtype.hasobject else _checksum(data)
-    if isinstance(thing, io.IOBase):
+    if is_a(thing, io.IOBase):
         return _position(thing)
     if _is_source(thing):
         with contextlib.suppress(Exception):
             return pickle.dumps(thing)
-        inner = (it for it in tree_leaves(gc.get_referents(thing)) if isinstance(it, Iterator))
+        inner = (it for it in tree_leaves(gc.get_referents(thing)) if is_a(it, Iterator))
         return repr(thing), operator.length_hint(thing), [*map(_reading, inner)]
     return None
 
 
 def _within_generator(thing: Any) -> Any:
     """No walk leads into a generator, so an object there is read together with its attributes."""
-    is_plain = _has_data(thing) and not isinstance(thing, io.IOBase)
-    return _reading(thing), is_plain and _reading(vars(thing))
+    is_plain = _has_data(thing) and not is_a(thing, io.IOBase)
+    return _reading(thing), is_plain and _reading(attributes(thing))
 
 
 def _is_large_file(thing: Any) -> bool:
     """`outside.py` refuses the use of a mapped file, which may take hours to read."""
-    return isinstance(thing, np.memmap) and thing.size > _MOST_IN_BULK
+    return is_a(thing, np.memmap) and thing.size > _MOST_IN_BULK
 
 
 def _checksum(data: np.ndarray[Any, Any]) -> int:
@@ -347,8 +356,8 @@ def _position(stream: io.IOBase) -> Any:
 
 def _is_source(thing: Any) -> bool:
     """Whether it is an iterator, or draws random numbers."""
-    is_iterator = isinstance(thing, Iterator) and type(thing).__module__ in _ITERATOR_MODULES
-    return is_iterator or isinstance(thing, _GENERATORS)
+    is_iterator = is_a(thing, Iterator) and type(thing).__module__ in _ITERATOR_MODULES
+    return is_iterator or is_a(thing, _GENERATORS)
 
 
 def _is_small_array(thing: Any) -> bool:
@@ -407,13 +416,13 @@ def snapshot(root: Any, with_tensors: bool = True) -> Snapshot:
     """`with_tensors` also notes which tensors are a module's parameters and buffers."""
     walk, changeable = _Walk(root, True), []
     for _, thing in walk(root):
-        if isinstance(thing, (Slot, *_GENERATORS)) or _is_small_array(thing):
-            changeable += [thing] * (not isinstance(thing, random.SystemRandom))
-        elif isinstance(thing, _CONTAINERS) and len(thing) <= _MOST_ENTRIES:
+        if is_a(thing, (Slot, *_GENERATORS)) or _is_small_array(thing):
+            changeable += [thing] * (not is_a(thing, random.SystemRandom))
+        elif is_a(thing, _CONTAINERS) and len(thing) <= _MOST_ENTRIES:
             changeable.append(thing)
-        if walk.is_holder(thing) and hasattr(thing, "__dict__"):
-            changeable.append(vars(thing))
-        if isinstance(thing, Module):
+        if walk.is_holder(thing) and (held := attributes(thing)) is not None:
+            changeable.append(held)
+        if is_a(thing, Module):
             changeable += [vars(thing)[it] for it in ("_modules", *_TENSOR_TABLES * with_tensors)]
     return again([(it, None) for it in changeable])
 
@@ -424,34 +433,34 @@ def again(earlier: Snapshot) -> Snapshot:
 
 
 def _contents(thing: Any) -> Any:
-    if isinstance(thing, (*_CONTAINERS, tuple)):
-        return [*thing, *thing.values()] if isinstance(thing, dict) else list(thing)
-    if isinstance(thing, Slot):
+    if is_a(thing, (*_CONTAINERS, tuple)):
+        return [*thing, *thing.values()] if is_a(thing, dict) else list(thing)
+    if is_a(thing, Slot):
         return thing.get()
-    if isinstance(thing, np.ndarray):
+    if is_a(thing, np.ndarray):
         return thing.copy()
-    if isinstance(thing, np.random.Generator):
+    if is_a(thing, np.random.Generator):
         return thing.bit_generator.state
-    if isinstance(thing, np.random.BitGenerator):
+    if is_a(thing, np.random.BitGenerator):
         return thing.state
-    return thing.getstate() if isinstance(thing, random.Random) else thing.get_state(legacy=False)
+    return thing.getstate() if is_a(thing, random.Random) else thing.get_state(legacy=False)
 
 
 def restore(earlier: Snapshot) -> None:
     for thing, held in earlier:
-        if isinstance(thing, _CONTAINERS):
+        if is_a(thing, _CONTAINERS):
             _refill(thing, held)
-        elif isinstance(thing, Slot):
+        elif is_a(thing, Slot):
             if thing.get() is not held:
                 thing.set(held)
-        elif isinstance(thing, np.ndarray):
+        elif is_a(thing, np.ndarray):
             thing[...] = held
-        elif isinstance(thing, np.random.Generator):
+        elif is_a(thing, np.random.Generator):
             thing.bit_generator.state = held
-        elif isinstance(thing, np.random.BitGenerator):
+        elif is_a(thing, np.random.BitGenerator):
             thing.state = held
         else:
-            (thing.setstate if isinstance(thing, random.Random) else thing.set_state)(held)
+            (thing.setstate if is_a(thing, random.Random) else thing.set_state)(held)
 
 
 def _refill(container: Any, held: list[Any]) -> None:
@@ -459,11 +468,11 @@ def _refill(container: Any, held: list[Any]) -> None:
     if len(now) == len(held) and all(map(operator.is_, now, held)):
         return
     container.clear()
-    if isinstance(container, dict):
+    if is_a(container, dict):
         for key, value in zip(held[: len(held) // 2], held[len(held) // 2 :], strict=True):
             container[key] = value
     else:
-        (container.update if isinstance(container, set) else container.extend)(held)
+        (container.update if is_a(container, set) else container.extend)(held)
 
 
 class Bulk:
@@ -476,22 +485,22 @@ class Bulk:
 
     @staticmethod
     def _parts(thing: Any, walk: _Walk) -> list[Any]:
-        if isinstance(thing, _CONTAINERS) or _is_array(thing):
-            size = len(thing) if isinstance(thing, _CONTAINERS) else thing.size
+        if is_a(thing, _CONTAINERS) or _is_array(thing):
+            size = len(thing) if is_a(thing, _CONTAINERS) else thing.size
             return [thing] * (_MOST_ENTRIES < size <= _MOST_IN_BULK)
         if type(thing) is np.ndarray and thing.dtype.hasobject and thing.ndim:
             return [thing] * (thing.size <= _MOST_IN_BULK)
-        if isinstance(thing, _BUFFERS):
+        if is_a(thing, _BUFFERS):
             return [thing] * (len(thing) <= _MOST_IN_BULK)
         return _data_in(thing) if _has_data(thing) and not walk.is_holder(thing) else []
 
     @staticmethod
     def _copy(thing: Any) -> Any:
-        return thing[:] if isinstance(thing, _BUFFERS) else _contents(thing)
+        return thing[:] if is_a(thing, _BUFFERS) else _contents(thing)
 
     def put_back(self) -> None:
         for thing, held in self._held:
-            if isinstance(thing, _CONTAINERS):
+            if is_a(thing, _CONTAINERS):
                 _refill(thing, held)
             elif np.asarray(thing).tobytes() != np.asarray(held).tobytes():
                 thing[:] = held
@@ -502,9 +511,9 @@ def _has_data(thing: Any) -> bool:
     home = str(type(thing).__module__)
     libraries = ("torch.", "torch_geometric.", "stratum.", "logging")
     is_library = home.startswith(libraries) and ".data." not in home
-    is_code = isinstance(thing, type | types.ModuleType) or inspect.isroutine(thing)
-    is_tensor = isinstance(thing, Module | torch.Tensor)
-    return not (is_library or is_code or is_tensor) and hasattr(thing, "__dict__")
+    is_code = is_a(thing, type | types.ModuleType) or is_routine(thing)
+    is_tensor = is_a(thing, Module | torch.Tensor)
+    return not (is_library or is_code or is_tensor) and attributes(thing) is not None
 
 
 def _data_in(thing: Any) -> list[Any]:
@@ -512,16 +521,16 @@ def _data_in(thing: Any) -> list[Any]:
     found: dict[int, Any] = {}
     waiting = [thing]
     for count, it in enumerate(waiting):
-        if isinstance(it, _LIVE) or count > _MOST_IN_AN_OBJECT:
+        if is_a(it, _LIVE) or count > _MOST_IN_AN_OBJECT:
             return []
-        if isinstance(it, (*_CONTAINERS, tuple)):
+        if is_a(it, (*_CONTAINERS, tuple)):
             if id(it) not in found:
                 found[id(it)] = it
-                entries = it.values() if isinstance(it, dict) else it
+                entries = it.values() if is_a(it, dict) else it
                 waiting += itertools.islice(entries, _MOST_IN_AN_OBJECT)
         elif _has_data(it):
-            waiting.append(vars(it))
-    return [it for it in found.values() if not isinstance(it, tuple)]
+            waiting.append(attributes(it))
+    return [it for it in found.values() if not is_a(it, tuple)]
 
 
 @contextlib.contextmanager
@@ -544,7 +553,7 @@ def borrowed(
     """
     tensors = {}
     for _, thing in reachable(root):
-        own = [*thing.parameters(False), *thing.buffers(False)] if isinstance(thing, Module) else []
+        own = [*thing.parameters(False), *thing.buffers(False)] if is_a(thing, Module) else []
         is_small = type(thing) is torch.Tensor and thing.numel() <= _MOST_ENTRIES
         for it in [thing] if is_small else own:
             if not (is_lazy(it) or it.is_inference()) and it.is_leaf and it.layout == torch.strided:

@@ -16,6 +16,7 @@ use stratum_kernels::scoring;
 use stratum_model::{Model, links, shard};
 
 use crate::kinds::{each_kind, paired};
+use crate::known::{Known, Link};
 
 /// One line of the user's file.
 struct Question {
@@ -214,9 +215,9 @@ impl<'a> Questions<'a> {
     }
 
     /// Writes each vertex's `top` partners with their scores, best first. They are of the kinds that the dataset
-    /// pairs with the vertex's by that type, and it has none of these pairs, in either order. A decoder
-    /// with reciprocal types lists only tails. The user's own scores each pair of kinds in the dataset's order, and on a
-    /// directed graph takes a pair's reverse for another.
+    /// pairs with the vertex's by that type, and it has none of them as a pair or an edge, in either order. A decoder
+    /// with reciprocal types lists only tails, and the user's own scores each pair of kinds in the dataset's order. Within
+    /// one kind the former takes a link's reverse for another, and so does the latter on a directed graph.
     pub fn list_partners(&self, scorer: &Scorer, top: usize, out: &mut impl Write) -> Result<()> {
         let (dataset, meta) = (self.dataset, self.dataset.meta());
         let each_tile = |visit: &mut dyn FnMut(TileId, &[Vertex]) -> Result<()>| {
@@ -231,7 +232,8 @@ impl<'a> Questions<'a> {
         let is_reciprocal =
             meta.pairs.iter().any(|it| scorer.relations.len() > it.types.max(1) as usize * scorer.width);
         let mut kind_of = HashMap::<u32, u32>::from_iter(self.all.iter().map(|it| (it.vertices[0], 0)));
-        let (mut known, mut paired_kinds, mut ends) = (HashSet::new(), HashSet::new(), Vec::new());
+        let mut known = Known::new(dataset, self.all.iter().map(|it| (it.vertices[0], it.pair_type)))?;
+        let (mut paired_kinds, mut ends) = (HashSet::new(), Vec::new());
         each_tile(&mut |tile, vertices| {
             let (candidates, first) = (dataset.read_candidates(tile)?, meta.tile_range(tile).start);
             vertices
@@ -250,14 +252,8 @@ impl<'a> Questions<'a> {
                     ends[0].answer().kind,
                     ends[0].is_tail(),
                 ));
-                let id = vertices[row].original_id;
-                known.extend(
-                    ends.iter()
-                        .filter(|_| kind_of.contains_key(&id))
-                        .map(|end| (id, pair_type, end.partner, is_ordered && end.is_tail())),
-                );
             }
-            Ok(())
+            known.add(tile, vertices)
         })?;
 
         let row = scorer.rows(meta.vertices)?;
@@ -278,9 +274,10 @@ impl<'a> Questions<'a> {
                     let [head, tail] = if as_tail { [&row, query] } else { [query, &row] };
                     let score = scorer.score(head, tail, pair_type);
                     let place = best.partition_point(|&(other, earlier)| (other, partner) > (score, earlier));
+                    let is_directed = || (is_ordered || is_reciprocal) && kind_of[&own] == candidate.kind;
                     if place < top
                         && partner != own
-                        && !known.contains(&(own, pair_type, id, is_ordered && as_tail))
+                        && !known.has(Link { own, pair_type, partner: id, as_tail }, is_directed())
                     {
                         best.insert(place, (score, partner));
                         best.truncate(top);

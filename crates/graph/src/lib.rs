@@ -12,6 +12,7 @@ mod hidden;
 mod import;
 #[cfg(test)]
 mod large_offsets;
+mod likeness;
 mod meta;
 mod mirror_rows;
 mod names;
@@ -37,6 +38,7 @@ pub use digests::{DIGESTS_FILE, Digests, PART_DIGESTS_FILE};
 pub use fingerprint::Stamp;
 pub use generate::{Recipe, generate};
 pub use import::{Observer, Options, Task, import, import_tables, source_changed};
+pub use likeness::Likeness;
 pub use meta::{Labels, MANIFEST_FILE, Meta, Preparation, Uneven};
 pub use names::{
     CLASSES_FILE, Columns, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, NAME_FILES, NAME_LIST_FILE,

@@ -1,47 +1,15 @@
 //! Finds the validation and test pairs that the model is shown, as messages or as pairs to learn.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
 use anyhow::Result;
 use rayon::prelude::*;
 use stratum_base::warn;
 
+use crate::Likeness;
 use crate::names::{EDGE_TYPES_FILE, PAIR_TYPES_FILE};
 use crate::source::{Edge, PAIR_ARRAYS, Source};
 use crate::workspace::{Workspace, ranges};
-
-/// Which types of edge show a pair of each type. Named types are numbered apart, so they are matched by name.
-struct Likeness {
-    /// By the pair's type, the same type of edge and PyG's `rev_` of it. Any edge shows a pair that has neither.
-    named: Option<Vec<[Option<u32>; 2]>>,
-    is_typed: bool,
-}
-
-impl Likeness {
-    fn of_edges(workspace: &Workspace, is_typed: bool) -> Self {
-        let [edges, pairs] = [EDGE_TYPES_FILE, PAIR_TYPES_FILE].map(|file| workspace.written(file));
-        // A name's number says nothing about a type that was given as a number.
-        let is_typed = is_typed && edges.is_some() == pairs.is_some();
-        let named = edges.zip(pairs).map(|(edges, pairs)| {
-            let numbers = HashMap::<&str, u32>::from_iter(edges.lines().zip(0..));
-            let reverse = |name: &str| {
-                let ((head, rest), (_, tail)) = (name.split_once("__")?, name.rsplit_once("__")?);
-                numbers.get(&*format!("{tail}__rev_{}__{head}", rest.rsplit_once("__")?.0)).copied()
-            };
-            pairs.lines().map(|name| [numbers.get(name).copied(), reverse(name)]).collect()
-        });
-        Self { named, is_typed }
-    }
-
-    fn shows(&self, edge_type: u32, pair_type: u32, is_reversed: bool) -> bool {
-        match self.named.as_ref().and_then(|named| named.get(pair_type as usize)) {
-            Some([None, None]) => true,
-            Some(types) => types[..1 + usize::from(is_reversed)].contains(&Some(edge_type)),
-            None => !self.is_typed || edge_type == pair_type,
-        }
-    }
-}
 
 /// The [`Edge::unordered`] of the edges that link the ends of a held-out pair, whatever their types and directions.
 pub(super) fn showing_held_out(workspace: &Workspace, source: &Source) -> Result<Vec<u64>> {
@@ -82,8 +50,9 @@ pub(super) fn showing_held_out(workspace: &Workspace, source: &Source) -> Result
 pub(super) fn warn_of_leaks(workspace: &Workspace, source: &Source) -> Result<()> {
     let Some(training) = &source.pairs[0] else { return Ok(()) };
     let most_held = workspace.list_bytes / 48;
-    let edges = Likeness::of_edges(workspace, training.types.is_some() && source.edge_type.is_some());
-    let pairs = Likeness { named: None, is_typed: true };
+    let names = [EDGE_TYPES_FILE, PAIR_TYPES_FILE].map(|file| workspace.written(file));
+    let edges = Likeness::new(names, training.types.is_some() && source.edge_type.is_some());
+    let pairs = Likeness::BY_NUMBER;
     for (split, list) in source.pair_lists().skip(1) {
         let mut leaks = [[0; 2]; 2];
         for held in ranges(list.len(), most_held.max(1)) {

@@ -1,5 +1,6 @@
 """A `HeteroData` as the arrays of one graph whose vertices and edges have kinds."""
 
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import numpy as np
@@ -14,7 +15,8 @@ Array = NDArray[Any]
 SPLITS = ("train", "val", "test")
 _OF_VERTICES = {"x", "ids", "num_nodes"}
 _OF_LABELLED = {"y", *(f"{split}_mask" for split in SPLITS)}
-_OF_EDGES = {"edge_index", "edge_weight", "edge_attr", *(f"{it}_edge_index" for it in SPLITS)}
+_OF_EDGES = {"edge_index", "edge_weight", "edge_attr"}
+_OF_EDGES |= {f"{split}_edge_{it}" for split in SPLITS for it in ("index", "label")}
 
 
 def check_unmasked(array: Any, name: str) -> None:
@@ -34,6 +36,32 @@ def array_of(array: Any) -> Array:
         array = array.detach().cpu().to_dense()
         return np.asarray((array.float() if is_narrow else array).numpy(), order="C")
     return np.asarray(array, np.float32 if is_narrow else None, order="C")
+
+
+def of_each_pair(store: Mapping[str, Any], split: str, used: Collection[str]) -> dict[str, Array]:
+    """What has a number for each pair of a split, and is not `used`. It may mark negatives."""
+    count = np.shape(store.get(f"{split}_edge_index", ()))[1:]
+    found = {}
+    for name, it in store.items():
+        is_numbers = type(it) is list and all(np.isscalar(each) for each in it)
+        shape = (len(it),) if is_numbers else getattr(it, "shape", None)
+        if count and shape in (count, (*count, 1)) and name.isidentifier() and name not in used:
+            found[name] = array_of(it).ravel()
+    return {name: it for name, it in found.items() if it.dtype.kind in "biuf"}
+
+
+def _labels_of_pairs(stores: Mapping[Any, Any], split: str) -> dict[str, Array | None]:
+    """Those of a split, one type after another, and whatever else may be labels."""
+    index, label = f"{split}_edge_index", f"{split}_edge_label"
+    parts = []
+    for key, store in stores.items():
+        own = of_each_pair(store, split, _OF_EDGES - {label})
+        if label in store and label not in own:
+            raise BadInputError(f"the {label} of {key} needs one number for each pair of {index}")
+        parts.append((own, len(store[index][0]) if index in store else 0))
+    names = {name for own, _ in parts for name in own}
+    found = {name: _stacked([(own.get(name), n) for own, n in parts], 1) for name in names}
+    return {name if name == label else f"{name}_of_{split}_pairs": it for name, it in found.items()}
 
 
 def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
@@ -134,6 +162,7 @@ def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
     if paired:
         for split in SPLITS:
             arrays |= index(f"{split}_edge_index", paired)
+            arrays |= _labels_of_pairs({key: edges[key] for key in paired}, split)
         names["pair_types"] = ["__".join(key) for key in paired]
         if len(paired) == 1:
             arrays |= {f"{split}_edge_type": None for split in SPLITS}

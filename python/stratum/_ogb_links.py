@@ -133,11 +133,18 @@ def _read(raw: _Raw, split: Path, types_go_back: bool) -> tuple[dict[str, Any], 
             ends[at] = ends[at] + ([firsts[kind] for kind in pairs.pop(key)] if key in pairs else 0)
         arrays[f"{ours}_edge_index"] = np.stack(ends)
         arrays[f"{ours}_edge_type"] = pairs.pop("relation", None)
+        arrays[f"{ours}_edge_label"] = pairs.pop("label", None)
         if ours == "train":
             weights = pairs.pop("weight", None)
         # The documents say that OGB's lists of negatives are not used.
         unused |= {f"{theirs}.pt's {it}" for it in pairs if not it.endswith("_neg")}
     learned, types, own = arrays["train_edge_index"], arrays["train_edge_type"], raw.edges()
+    if (labels := arrays["train_edge_label"]) is not None:
+        true = labels.ravel() == 1
+        learned, types, weights = (
+            it if it is None else it.compress(true, axis)
+            for it, axis in ((learned, 1), (types, 0), (weights, 0))
+        )
     # OGB's loader gives the folder's own list. Edges that have types are the training pairs.
     edges = own if own is not None and types is None else learned
     of_edges = dict.fromkeys(_OF_EDGES)

@@ -20,7 +20,7 @@ use crate::table::Table;
 /// Counts the changes by which import makes another dataset of the same format from some source. A dataset's list of names
 /// has it. Where such a change alters the graph or its names, import calls
 /// [`differs_since`](crate::workspace::Workspace::differs_since). Any other is found by [`check_seal_stays`].
-pub(crate) const REVISION: u64 = 1;
+pub(crate) const REVISION: u64 = 2;
 
 const GROUP_BITS: u32 = 0o070;
 const ACL_ATTRIBUTES: [&str; 2] = ["system.posix_acl_access", "system.posix_acl_default"];

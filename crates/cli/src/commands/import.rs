@@ -26,7 +26,8 @@ const BAR_LENGTH: u64 = 1000;
 #[command(override_usage = "stratum import [OPTIONS] [SOURCE]... <DATASET>")]
 pub struct Args {
     /// SOURCE is a folder of .npy files or one .npz, with edge_index, x, y and train_mask, and optionally val_mask,
-    /// test_mask, edge_weight and edge_type; for link prediction, train_edge_index replaces y and the masks.
+    /// test_mask, edge_weight and edge_type; for link prediction, train_edge_index replaces y and the masks, and
+    /// train_edge_label may mark negatives with 0.
     /// Or an OGB folder. Or, with --edges, a table of vertices, or KIND=FILE for each kind of vertex.
     /// Without one, the ends of the edges are the vertices. DATASET is the folder to make, in which an earlier dataset is
     /// replaced, or a new s3://bucket/prefix.
@@ -74,7 +75,8 @@ struct Columns {
     /// The vertices' unique ids.
     #[arg(long, default_value = "id", requires = "edges")]
     id_column: String,
-    /// Class names, numbers or lists of numbers; empty where unknown. Repeat it for several labels.
+    /// Class names, numbers or lists of numbers; empty where unknown. Repeat it for several labels. In a table of
+    /// pairs, 1 for a true pair and 0 for a measured negative, which is left out.
     #[arg(long, default_value = "label", requires = "edges")]
     label_column: Vec<String>,
     /// Says train, val, test or nothing.

@@ -14,7 +14,7 @@ use stratum_base::{BadInput, bad_input};
 use super::cell::Cell;
 use super::features::{Block, Features, side_by_side};
 use super::ids::Ids;
-use super::links::{Extras, Found, Links, are_typed};
+use super::links::{Extras, Found, LeftOut, Links, are_typed};
 use super::names::Coding;
 use super::scan::{Reader, Turns, Unit};
 use super::tables::{place, require_somewhere, those_present};
@@ -98,7 +98,7 @@ fn read_in_order(
 #[derive(Default, Serialize, Deserialize)]
 struct Note {
     rows: u64,
-    skipped: usize,
+    left_out: LeftOut,
     /// Its own numbering of types: each as it is written, and where it first is.
     types: Vec<(String, String)>,
     linked_totals: Vec<u32>,
@@ -130,7 +130,8 @@ fn read_as_tasks(
         (Renumbered { own: results.files.section(3), tasks: Vec::new() }, results.files.section(4));
     let (mut blocks, mut row, mut feature_bytes) = (Vec::new(), 0, 0..0);
     for (at, (EdgeTable { links, .. }, features)) in edges.iter().zip(features).enumerate() {
-        let (own_type, first_row, mut skipped) = (links.number_own_type(type_names)?, row, 0);
+        let (own_type, first_row, mut left_out) =
+            (links.number_own_type(type_names)?, row, LeftOut::default());
         while let Some((_, note)) = notes.next_if(|(task, _)| task.0 == at) {
             let number = |(name, place): &(String, String)| {
                 type_names
@@ -139,11 +140,13 @@ fn read_as_tasks(
             };
             let numbers = own_type.map(Ok).into_iter().chain(note.types.iter().map(number));
             types.tasks.push((row..row + note.rows, numbers.collect::<Result<_, _>>()?));
-            (row, skipped) = (row + note.rows, skipped + note.skipped);
+            row += note.rows;
+            left_out.skipped += note.left_out.skipped;
+            left_out.negatives += note.left_out.negatives;
             ids.note_links(|total| note.linked_totals.contains(&total));
         }
-        links.warn_of_skipped(skipped);
-        links.table.warn_unless(row > first_row || skipped > 0);
+        links.tell_of(workspace, left_out)?;
+        links.table.warn_unless(row > first_row || left_out.skipped > 0 || left_out.negatives > 0);
         let (rows, width) = (row - first_row, features.width);
         feature_bytes = feature_bytes.end..feature_bytes.end + 4 * rows * width as u64;
         let mut block = features.finish(rows, links.own_type.as_deref());
@@ -168,7 +171,7 @@ impl<'a> EdgeTable<'a> {
         let feature_columns =
             those_present(&links.table, &links.tables.edge_feature_columns, "--edge-feature-column")?;
         let uses = "the weight column or the type column, or as an edge feature,";
-        links.warn_of_others(&[weight.as_slice(), &feature_columns].concat(), uses);
+        links.warn_of_others(&links.others(&[weight.as_slice(), &feature_columns].concat()), uses);
         Ok(Self { links, weight, feature_columns })
     }
 
@@ -177,7 +180,7 @@ impl<'a> EdgeTable<'a> {
     }
 
     fn extras(&'a self, features: &'a Features) -> Extras<'a> {
-        Extras { weight: self.weight, split: None, features: Some((&self.feature_columns, features)) }
+        Extras { weight: self.weight, features: Some((&self.feature_columns, features)), ..Extras::default() }
     }
 
     /// Writes sources, targets, weights, types and features, as far as there are `files`.
@@ -214,7 +217,7 @@ impl<'a> EdgeTable<'a> {
                 workspace.report_again()?;
                 let mut found = links.convert(&batch, extras, ids)?;
                 note.linked_totals.extend(ids.totals().filter(|it| found.touches(*it)));
-                note.skipped += links.sift(&mut found, ids);
+                links.sift(&mut found, ids, &mut note.left_out);
                 links.number_types(&batch, &mut found, links.own_type.as_ref().map(|_| 0), |name, row| {
                     if numbers.len() > MOST_TYPES {
                         bad_input!("there are over {MOST_TYPES} types; name another --type-column");

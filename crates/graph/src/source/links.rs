@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::RwLock;
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use stratum_base::{bad_input, warn};
 
 use super::batch::{Batch, Column};
@@ -11,6 +12,7 @@ use super::cell::{Cell, whole_part};
 use super::features::Features;
 use super::ids::{Ids, may_be_rounded};
 use super::names::Coding;
+use super::negatives::{self, Values};
 use super::split::parse_split;
 use super::table::Table;
 use super::tables::{UnknownEnds, place, those_present};
@@ -34,6 +36,8 @@ pub(super) struct Links<'a> {
     may_be_shifted: bool,
     /// Whether its rows are both edges and pairs. Those that are drawn for validation or test are then no edges.
     is_both: bool,
+    /// The column that tells true rows from [`negatives`].
+    label: Option<usize>,
 }
 
 /// What a table has besides ends and types.
@@ -42,6 +46,8 @@ pub(super) struct Extras<'a> {
     pub weight: Option<usize>,
     pub split: Option<usize>,
     pub features: Option<(&'a [usize], &'a Features)>,
+    /// Columns of pairs that have no use, and so may be labels under another name.
+    pub unused: &'a [usize],
 }
 
 /// A batch's edges or pairs. What their table lacks is empty.
@@ -52,6 +58,17 @@ pub(super) struct Found {
     pub weights: Vec<f32>,
     splits: Vec<u8>,
     pub features: Vec<f32>,
+    are_true: Vec<bool>,
+    /// Of each of [`Extras::unused`].
+    values: Vec<Values>,
+}
+
+/// How many rows of a table were left out.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct LeftOut {
+    /// For an unknown end.
+    pub skipped: usize,
+    pub negatives: u64,
 }
 
 /// In the place of an end that is no vertex, or none so far.
@@ -71,17 +88,20 @@ impl Found {
     }
 
     fn retain(&mut self, stays: impl Fn([u32; 2]) -> bool) {
+        self.retain_rows(&Vec::from_iter((0..self.len()).map(|row| stays(self.ends_of(row)))));
+    }
+
+    fn retain_rows(&mut self, kept: &[bool]) {
         fn retain<T>(values: &mut Vec<T>, kept: &[bool]) {
             let width = values.len() / kept.len().max(1);
             let mut kept = kept.iter().flat_map(|&it| std::iter::repeat_n(it, width));
             values.retain(|_| kept.next() == Some(true));
         }
-        let kept = Vec::from_iter((0..self.len()).map(|row| stays(self.ends_of(row))));
-        self.ends.iter_mut().for_each(|it| retain(it, &kept));
-        retain(&mut self.types, &kept);
-        retain(&mut self.weights, &kept);
-        retain(&mut self.splits, &kept);
-        retain(&mut self.features, &kept);
+        self.ends.iter_mut().for_each(|it| retain(it, kept));
+        retain(&mut self.types, kept);
+        retain(&mut self.weights, kept);
+        retain(&mut self.splits, kept);
+        retain(&mut self.features, kept);
     }
 }
 
@@ -132,6 +152,7 @@ impl<'a> Links<'a> {
             .chain(&tables.type_column)
             .chain(&tables.edge_feature_columns)
             .chain(&tables.ignored_columns)
+            .chain(&tables.label_columns)
             .chain([&tables.split_column]);
         let may_be_shifted = table.is_unplaced(&tables.source_column)
             && ends == [0, 1]
@@ -142,7 +163,25 @@ impl<'a> Links<'a> {
                 || other.path.canonicalize().is_ok_and(|it| path.canonicalize().ok() == Some(it))
         };
         let is_both = tables.pairs.iter().any(is_this) && tables.edges.iter().any(is_this);
-        Ok(Self { tables, table, ends, kinds, type_column, own_type, may_be_shifted, is_both })
+        Ok(Self { tables, table, ends, kinds, type_column, own_type, may_be_shifted, is_both, label: None })
+    }
+
+    /// Finds the labels of `pairs`. A table of `edges` that has the same column is one of those in another form.
+    pub fn find_labels(tables: &Tables, edges: &mut [Self], pairs: &mut [Self]) -> Result<()> {
+        let is_label = |name: &&String| {
+            !tables.ignored_columns.iter().chain(&tables.type_column).any(|it| it.eq_ignore_ascii_case(name))
+                && pairs.iter().any(|it| it.table.has(name))
+        };
+        let names = Vec::from_iter(tables.label_columns.iter().filter(is_label).cloned());
+        for Self { table, ends, label, .. } in edges.iter_mut().chain(pairs) {
+            let mut found = those_present(table, &names, "--label-column")?;
+            found.retain(|at| !ends.contains(at));
+            if found.len() > 1 {
+                bad_input!("a pair has one label; name only one --label-column of {}", table.path.display());
+            }
+            *label = found.pop();
+        }
+        Ok(())
     }
 
     /// Refuses a header that names two vertices, as the first edge of a list without one does.
@@ -156,9 +195,13 @@ impl<'a> Links<'a> {
         self.table.check_header(names.iter().zip(self.kinds).all(is_id) && names != ["source", "target"])
     }
 
-    pub fn warn_of_others(&self, used: &[usize], uses: &str) {
-        let used = [&self.ends, self.type_column.as_slice(), used].concat();
-        let others = self.table.other_columns(&used, &self.tables.ignored_columns);
+    /// The columns that have no use, if these are `used` too.
+    pub fn others(&self, used: &[usize]) -> Vec<usize> {
+        let used = [&self.ends, self.type_column.as_slice(), self.label.as_slice(), used].concat();
+        self.table.other_columns(&used, &self.tables.ignored_columns)
+    }
+
+    pub fn warn_of_others(&self, others: &[usize], uses: &str) {
         let others = others.iter().map(|&at| self.table.columns[at].as_str());
         warn_of_unused(&self.table.path, others, &format!("name a column as {uses} to use it"));
     }
@@ -173,7 +216,7 @@ impl<'a> Links<'a> {
         mut consume: impl FnMut(Found) -> Result<()>,
     ) -> Result<()> {
         let (own_type, wanted) = (self.number_own_type(type_names)?, self.wanted(extras));
-        let (vertices, ids, mut skipped) = (ids.count().into(), RwLock::new(ids), 0);
+        let (vertices, ids, mut left_out) = (ids.count().into(), RwLock::new(ids), LeftOut::default());
         let convert = |mut batch: Batch<'t>| {
             let found = self.convert(&batch, extras, &ids.read().expect(UNPOISONED))?;
             let is_complete = !found.touches(UNKNOWN);
@@ -197,19 +240,25 @@ impl<'a> Links<'a> {
                 workspace.room_beside(ids.count().into())?;
             }
             ids.read().expect(UNPOISONED).note_links(|total| found.touches(total));
-            skipped += self.sift(&mut found, &ids.read().expect(UNPOISONED));
+            self.sift(&mut found, &ids.read().expect(UNPOISONED), &mut left_out);
             self.number_types(&batch, &mut found, own_type, |name, _| type_names.code_type(name))?;
             consume(found)
         })?;
-        self.warn_of_skipped(skipped);
-        Ok(())
+        self.tell_of(workspace, left_out)
     }
 
     /// The columns to read.
     pub fn wanted(&self, extras: Extras) -> Vec<usize> {
-        let optional = [self.type_column, extras.weight, extras.split, self.may_be_shifted.then_some(2)];
+        let optional =
+            [self.type_column, self.label, extras.weight, extras.split, self.may_be_shifted.then_some(2)];
         let features = extras.features.into_iter().flat_map(|it| it.0);
-        self.ends.iter().chain(features).chain(optional.iter().flatten()).copied().collect()
+        self.ends
+            .iter()
+            .chain(features)
+            .chain(extras.unused)
+            .chain(optional.iter().flatten())
+            .copied()
+            .collect()
     }
 
     /// The type of all rows, if the table's name gives it. A table with no rows keeps its number too.
@@ -218,14 +267,20 @@ impl<'a> Links<'a> {
         name.map(|name| type_names.code_type(Cell::Text(name))).transpose()
     }
 
-    /// Draws the split of pairs. Leaves out the edges that are held out, and the rows with an unknown end, whose number it returns.
-    pub fn sift(&self, found: &mut Found, ids: &Ids) -> usize {
+    /// Draws the split of pairs. Leaves out the edges that are held out, negatives, and the rows with an unknown end.
+    pub fn sift(&self, found: &mut Found, ids: &Ids, left_out: &mut LeftOut) {
+        let are_true = std::mem::take(&mut found.are_true);
+        if are_true.contains(&false) {
+            found.retain_rows(&are_true);
+            left_out.negatives += (are_true.len() - found.len()) as u64;
+        }
         let rows = found.len();
         if found.touches(UNKNOWN) {
             found.retain(|ends| !ends.contains(&UNKNOWN));
         }
-        let (skipped, are_edges) = (rows - found.len(), self.table.role == Some(Role::Edges));
-        let Some(split) = self.tables.drawn_split else { return skipped };
+        left_out.skipped += rows - found.len();
+        let are_edges = self.table.role == Some(Role::Edges);
+        let Some(split) = self.tables.drawn_split else { return };
         let draw = |ends: [u32; 2]| split.of_pair(ends.map(|it| ids.hash_of(it)));
         if !are_edges {
             found.retain(|ends| draw(ends).is_some());
@@ -233,7 +288,6 @@ impl<'a> Links<'a> {
         } else if self.is_both {
             found.retain(|ends| matches!(draw(ends), None | Some(0)));
         }
-        skipped
     }
 
     /// Gives each row the `number` of its type, which is asked once, with its first row. Or else the table's `own`.
@@ -258,13 +312,14 @@ impl<'a> Links<'a> {
         Ok(())
     }
 
-    pub fn warn_of_skipped(&self, skipped: usize) {
+    pub fn tell_of(&self, workspace: &Workspace, LeftOut { skipped, negatives }: LeftOut) -> Result<()> {
         if skipped > 0 {
             warn(format_args!(
                 "import skips {skipped} rows of {} that have an unknown end",
                 self.table.path.display()
             ));
         }
+        negatives::tell_of(workspace, &self.table.path, negatives)
     }
 
     /// All that needs no earlier batch. For a type it gives the batch's first row of that type.
@@ -303,6 +358,10 @@ impl<'a> Links<'a> {
             if let Some(at) = self.type_column {
                 found.types.push(*first_rows.entry(batch.cell(at, row).text()).or_insert(row as i64));
             }
+            if let Some(at) = self.label {
+                let way_out = || format!("add --ignore-column {}", self.table.columns[at]);
+                found.are_true.push(negatives::is_true(batch.cell(at, row), way_out)?);
+            }
             if let Some(at) = extras.weight {
                 found.weights.push(parse_weight(batch.cell(at, row))?);
             }
@@ -314,6 +373,11 @@ impl<'a> Links<'a> {
             }
             Ok(())
         })?;
+        for &at in extras.unused {
+            let mut values = Values::default();
+            values.add((0..batch.rows).map(|row| batch.cell(at, row)));
+            found.values.push(values);
+        }
         Ok(found)
     }
 
@@ -421,10 +485,16 @@ pub(super) fn read_pairs(
     let mut type_names = Coding::new(workspace, PAIR_TYPES_FILE, tables.similar_names);
     for links in pairs {
         let split = tables.split_column_of(&links.table)?;
+        let mut unused = links.others(split.as_slice());
         if !links.is_both {
-            links.warn_of_others(split.as_slice(), "the type column");
+            links.warn_of_others(&unused, "the type column or the label column");
         }
-        links.scan(workspace, Extras { split, ..Extras::default() }, ids, &mut type_names, |found| {
+        let features = those_present(&links.table, &tables.edge_feature_columns, "--edge-feature-column")?;
+        unused.retain(|at| links.label.is_none() && !features.contains(at));
+        let mut values = vec![Values::default(); unused.len()];
+        let extras = Extras { split, unused: &unused, ..Extras::default() };
+        links.scan(workspace, extras, ids, &mut type_names, |mut found| {
+            values.iter_mut().zip(found.values.drain(..)).for_each(|(all, more)| all.join(more));
             for (row, &split) in found.splits.iter().enumerate() {
                 let [head, tail] = found.ends_of(row);
                 let fields = [head.into(), tail.into(), found.types.get(row).copied().unwrap_or(0)];
@@ -433,6 +503,16 @@ pub(super) fn read_pairs(
             }
             Ok(())
         })?;
+        if let Some((at, values)) =
+            unused.iter().zip(values).find_map(|(at, it)| Some((at, it.like_labels()?)))
+        {
+            bad_input!(
+                "the column {0:?} of {1} has only {values}, and so may mark measured negatives; add --label-column {0} \
+                 if it is 1 for a true pair and 0 for a negative, or else --ignore-column {0}",
+                links.table.columns[*at],
+                links.table.path.display()
+            );
+        }
     }
     type_names.finish()?;
     let place = place(&tables.pairs, "pairs");

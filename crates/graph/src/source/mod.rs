@@ -15,6 +15,7 @@ mod labels;
 mod links;
 mod lists;
 mod names;
+mod negatives;
 mod nesting;
 mod npy;
 mod ogb;
@@ -45,6 +46,7 @@ use stratum_base::{bad_input, warn};
 pub(crate) use array::{Array, ArrayWriter};
 pub(crate) use faults::unopened;
 pub use names::SimilarNames;
+use pairs::PAIR_LABELS;
 pub(crate) use pairs::{PAIR_ARRAYS, PairList};
 pub use parts::{OpenStorage, PutAt, Storage, StoredFile};
 pub use quotes::Quotes;
@@ -151,20 +153,19 @@ impl Source {
         let pairs = PairList::find_all(workspace, &mut arrays)?;
         let has_pairs = pairs.iter().any(Option::is_some);
         let own = if has_pairs {
-            [PAIR_ARRAYS.as_flattened(), &["node_type"]]
+            [PAIR_ARRAYS.as_flattened(), &PAIR_LABELS, &["node_type"]]
         } else {
-            [&["y", "node_type"][..], &MASKS]
+            [&["y"][..], &["node_type"], &MASKS]
         };
-        arrays.warn_of_others(
-            &[&["edge_index", "x", "num_nodes", "edge_weight", "edge_type", "edge_attr"][..], own[0], own[1]]
-                .concat(),
-        );
+        let usual = ["edge_index", "x", "num_nodes", "edge_weight", "edge_type", "edge_attr"];
+        let others = arrays.warn_of_others(&[&usual[..], &own.concat()].concat());
         let ends = split_edge_index(&arrays.get(workspace, "edge_index")?)?;
         let (x, featureless) = find_features(workspace, &mut arrays)?;
         let mut source = if has_pairs {
             if pairs[0].is_none() {
                 bad_input!("{} has pairs to score and none to learn; add train_edge_index", path.display());
             }
+            let pairs = pairs::only_true(workspace, &mut arrays, pairs, &others, x.shape[0])?;
             let (y, node_type) = (no_labels(workspace, &x)?, arrays.find(workspace, "node_type")?);
             Self { pairs, node_type, ..Self::new(ends, x, y, [None, None, None]) }
         } else {

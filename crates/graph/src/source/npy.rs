@@ -50,8 +50,8 @@ impl<'a> Arrays<'a> {
         check_is_one_archive(path, &mut archive).map(|()| Self::Archive(path, archive))
     }
 
-    /// Warns of the arrays that are not among `used`.
-    pub fn warn_of_others(&self, used: &[&str]) {
+    /// Warns of the arrays that are not among `used`, and returns their names.
+    pub fn warn_of_others(&self, used: &[&str]) -> Vec<String> {
         let (path, files): (_, BTreeSet<String>) = match self {
             Self::Folder(path) => {
                 let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
@@ -68,11 +68,9 @@ impl<'a> Arrays<'a> {
         };
         let names =
             files.iter().filter_map(|file| file.strip_suffix(".npy").or(Some(&**file).filter(is_misnamed)));
-        warn_of_unused(
-            path,
-            names.filter(|name| !used.contains(name)),
-            &format!("it reads {}", used.join(", ")),
-        );
+        let others = names.filter(|name| !used.contains(name));
+        warn_of_unused(path, others.clone(), &format!("it reads {}", used.join(", ")));
+        others.map(String::from).collect()
     }
 
     /// The array called `name`, if there is one.

@@ -48,7 +48,8 @@ pub struct Tables {
     pub vertices: Vec<TableFile>,
     /// The vertices' column of unique ids.
     pub id_column: String,
-    /// Their label: one column of names or numbers, or several columns or a list of numbers.
+    /// Their label: one column of names or numbers, or several columns or a list of numbers. A pair's label says
+    /// whether it is true.
     pub label_columns: Vec<String>,
     /// The column that says "train", "val", "test" or nothing.
     pub split_column: String,
@@ -96,8 +97,9 @@ impl Tables {
         self.check_options()?;
         // Every header is looked at first, so that a wrong name costs no time.
         let open = |file, role| Links::open(workspace, self, file, role);
-        let edges = self.edges.iter().map(|it| open(it, Role::Edges)).collect::<Result<Vec<_>>>()?;
+        let mut edges = self.edges.iter().map(|it| open(it, Role::Edges)).collect::<Result<Vec<_>>>()?;
         let mut pairs = self.pairs.iter().map(|it| open(it, Role::Pairs)).collect::<Result<Vec<_>>>()?;
+        Links::find_labels(self, &mut edges, &mut pairs)?;
         let open = |files: &[TableFile]| {
             Table::open(workspace, self, &Vec::from_iter(files.iter().map(|it| &*it.path)), Role::Vertices)
         };

@@ -1,0 +1,14 @@
+# S3: pairs that were labelled 0 became true pairs
+
+**Showed** in `weekly/measured_negatives_become_pairs.py`. **Cause:** pairs had no labels, so the column or array was dropped with the usual warning.
+
+| option | verdict |
+|---|---|
+| train on them as negatives | It needs a label on each stored pair, and so a new format. Left for pairs with labels. |
+| refuse every label | Safe, but each user then filters a large table by hand. |
+| **leave the negatives out, and refuse what is in doubt** | Chosen. The dataset is that of the true rows alone. |
+
+A list of names for the column would miss `interacts` and `hit`. So an unused column or array is judged by its values: three at most, one of which is 0, -1 or a denial.
+A score with many values and some zeros is still only warned of, since counts and years look the same. The unused columns are read in the same pass, as a table may be a pipe.
+
+Import's revision is now 2, so that a dataset which took negatives for true is not replaced under its runs. **Test:** `tests/test_measured_negatives.py`.

@@ -566,3 +566,10 @@ Those that are still open are also in the [known issues](../../README.md#known-i
 - [`verify` misjudged backups](verify-misjudges-a-backup.md)
 - [`verify` never ended while one disk hung](verify-waits-for-a-hung-disk.md)
 - [`verify` vouched for an epoch that was not yet saved](verify-ahead-of-status.md)
+
+## A study's second run
+
+- [S2: `to_pyg()` knew the run's graph by its count of edges](to-pyg-guesses-the-graph.md)
+- [S3: Pairs that were labelled 0 became true pairs](measured-negatives-become-pairs.md)
+- [S4: New partners were edges already](partners-are-edges.md)
+- [S5: The tracer crashed on lazy objects](tracer-crashes-on-lazy-objects.md)

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import functools
 import hashlib
 import json
 import os
@@ -22,9 +23,10 @@ from stratum._paths import local, located
 from stratum._staging import staging_folder
 from stratum.errors import BadInputError, StratumError
 
+_OF_SPLITS = ("mask", "edge_index", "edge_type", "edge_label")
 _ARRAYS = (
     *("edge_index", "x", "num_nodes", "y", "edge_weight", "edge_type", "edge_attr", "node_type"),
-    *(f"{split}_{it}" for it in ("mask", "edge_index", "edge_type") for split in _hetero.SPLITS),
+    *(f"{split}_{it}" for it in _OF_SPLITS for split in _hetero.SPLITS),
 )
 _NAMES = ("ids", "classes", "edge_types", "node_types", "pair_types")
 _PIECE_ENTRIES = 1 << 24
@@ -139,12 +141,16 @@ class Dataset:
         train_edge_type: ArrayLike | None = None,
         val_edge_type: ArrayLike | None = None,
         test_edge_type: ArrayLike | None = None,
+        train_edge_label: ArrayLike | None = None,
+        val_edge_label: ArrayLike | None = None,
+        test_edge_label: ArrayLike | None = None,
         **options: Unpack[ImportOptions],
     ) -> Self:
         """Imports arrays that have PyG's names and shapes.
 
         They may be memory-mapped, torch's tensors of any type, or sparse in torch or scipy. A graph
         has `x` or `num_nodes`. Without `y` and masks, or pairs, it can only be predicted on.
+        A pair whose `train_edge_label` or the like is 0 is a measured negative, and is left out.
         """
         arrays = {name: value for name, value in locals().items() if name in _ARRAYS}
         return cls._import_arrays(path, arrays, {}, options)
@@ -181,10 +187,12 @@ class Dataset:
         if missing := [name for name in needed if name not in arrays]:
             raise BadInputError(f"the Data has no {', '.join(missing)}: set it before importing")
         tensors = {name for name, it in found.items() if hasattr(it, "shape")}
-        if others := tensors - {*_ARRAYS}:
+        for split in _hetero.SPLITS:
+            arrays |= _hetero.of_each_pair(found, split, _ARRAYS)
+        if others := tensors - {*arrays}:
             ignored, read = ", ".join(sorted(others)), ", ".join(_ARRAYS)
             warn(f"import ignores {ignored} in the Data; it reads {read}")
-        return cls.from_arrays(path, **arrays, **options)
+        return cls._import_arrays(path, arrays, {}, options)
 
     @classmethod
     def from_ogb(
@@ -244,7 +252,8 @@ class Dataset:
         multi-label. The features are all the vertices' other columns, unless some are named.
 
         For link prediction, `pairs` is a third table with a source, a target, a split and perhaps
-        a type. The vertices then need no labels or features, and `kind_column` gives their kinds.
+        a type. Its rows whose label is 0 are measured negatives, and are left out. The vertices
+        then need no labels or features, and `kind_column` gives their kinds.
 
         `vertices` may instead have a table for each kind, as `{"drug": path}`, whose vertices are
         then called `drug:id`. The keys of `edges` and `pairs` are then as in a `HeteroData`, such
@@ -365,7 +374,8 @@ class Dataset:
 def hidden_pairs(location: PathLike, meta: Mapping[str, Any]) -> dict[str, Any]:
     """Under this name, the pairs whose edges `disjoint_train_ratio` left out of a run's dataset.
 
-    If they cannot be had there are none, and `why_unknown` says why.
+    The `edge_digest` stands for the edges that stayed. If the pairs cannot be had there are none,
+    and `why_unknown` says why.
     """
     # An older dataset shows it only by having pairs that are in no split.
     has_spare_pairs = meta["pairs"]["ends"] > 2 * (meta["train"] + meta["val"] + meta["test"])
@@ -373,17 +383,36 @@ def hidden_pairs(location: PathLike, meta: Mapping[str, Any]) -> dict[str, Any]:
         return {}
     with tempfile.TemporaryDirectory() as folder:
         try:
-            found = execute("describe", location, "--learned-pairs", out := Path(folder, "pairs"))
-            if json.loads(found)["fingerprint"] == meta["fingerprint"]:
-                return {"hidden_pairs": np.fromfile(out, "<u4").reshape(-1, 2).T.astype(np.int64)}
+            said = execute("describe", location, "--learned-pairs", out := Path(folder, "pairs"))
+            if (found := json.loads(said))["fingerprint"] == meta["fingerprint"]:
+                pairs = np.fromfile(out, "<u4").reshape(-1, 2).T.astype(np.int64)
+                return {"hidden_pairs": pairs, "edge_digest": found["edge_digest"]}
             why = f"{location} holds another dataset now"
         except StratumError as error:
             why = str(error)
     warn(
         "without the run's dataset, the module cannot leave out the edges that "
-        f"`disjoint_train_ratio` did, and so refuses the run's own graph: {why}"
+        f"`disjoint_train_ratio` did, and so needs `hide_pairs=False`: {why}"
     )
     return {"hidden_pairs": np.zeros((2, 0), np.int64), "why_unknown": why}
+
+
+def may_have_unlike_repeats(location: str, fingerprint: str) -> bool:
+    """Whether a run's dataset repeats an edge with another type, weight or features, or is gone.
+
+    Only then can those have decided which reverses `undirected` added.
+    """
+    with contextlib.suppress(StratumError):
+        return _has_unlike_repeats(location, fingerprint)
+    return True
+
+
+@functools.cache
+def _has_unlike_repeats(location: str, fingerprint: str) -> bool:
+    found = json.loads(execute("describe", location, "--unlike-repeats"))
+    if found["fingerprint"] != fingerprint:
+        raise BadInputError(f"{location} holds another dataset now")
+    return bool(found["has_some"])
 
 
 class _TableNames:

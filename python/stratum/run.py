@@ -167,14 +167,27 @@ class Run:
             self.export(out := Path(folder, "weights.safetensors"), epoch)
             return safetensors.numpy.load_file(out)
 
-    def to_pyg(self, module: Any = None, epoch: Which = "latest") -> Any:
+    def to_pyg(
+        self,
+        module: Any = None,
+        epoch: Which = "latest",
+        *,
+        hide_pairs: bool | None = None,
+        reverses: Literal["all", "lacking"] | None = None,
+    ) -> Any:
         """The trained model as a torch module, in evaluation mode.
 
         It is a copy of the job's module, or of `module`; a built-in model is made of PyG's layers.
-        Give it the arrays as import got them: it repeats `normalize_features` and `undirected`,
-        and on the run's own graph `disjoint_train_ratio`.
+        Give it the arrays as import got them: it repeats `normalize_features` and `undirected`.
         For link prediction it gives the embeddings; DistMult's `decoder.weight` is in `weights()`.
+
+        After `disjoint_train_ratio`, `hide_pairs=True` leaves the edges of the learned pairs out of
+        any graph, by their vertices' numbers, and `False` out of none. Left unsaid, they are left
+        out of the run's own graph, and any other that has such edges is refused. `reverses` says
+        which edges `undirected` gives one, for a module that refuses a graph as it cannot tell.
         """
+        if hide_pairs not in (None, True, False) or reverses not in (None, "all", "lacking"):
+            raise BadInputError('`hide_pairs` is True or False, and `reverses` "all" or "lacking"')
         import torch
 
         from stratum import pyg
@@ -188,7 +201,10 @@ class Run:
             own = self._operations(job).get("parameters", ())
             if all(it["name"] != "decoder.weight" for it in own):
                 state.pop("decoder.weight", None)
-            dataset = dataset | hidden_pairs(self.dataset, dataset)
+            dataset |= hidden_pairs(self.dataset, dataset) if hide_pairs in (None, True) else {}
+        hides = None if hide_pairs is None or "why_unknown" in dataset else bool(hide_pairs)
+        dataset["location"] = located(self.dataset)
+        dataset["choices"] = {"hide_pairs": hides, "reverses": reverses}
         if module is None and (model := built_in(job["model"])):
             if model.embeddings == "random":
                 raise BadInputError("torch cannot draw the run's random embeddings: use `predict`")

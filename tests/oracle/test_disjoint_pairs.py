@@ -1,4 +1,4 @@
-"""`to_pyg()` leaves out the edges that `disjoint_train_ratio` did, on the run's own graph."""
+"""`to_pyg()` leaves out the edges that `disjoint_train_ratio` did, and never guesses where."""
 
 import shutil
 
@@ -33,9 +33,34 @@ def test_to_pyg_gives_the_embeddings_that_predict_does(tmp_path, ratio, undirect
 
     fewer = {"x": x, "edge_index": edges[:, :1000], "edge_weight": weights[:1000]}
     other = stratum.Dataset.from_arrays(tmp_path / "other", **fewer, undirected=undirected)
+    found = run.to_pyg(hide_pairs=False)(**fewer).detach()
+    np.testing.assert_allclose(found, run.predict(new_graph=other).values, atol=1e-5)
+
+
+@pytest.mark.parametrize("undirected", [False, True])
+def test_no_other_graph_is_taken_for_the_runs_or_told_from_it_by_a_count(tmp_path, undirected):
+    graph = graphs.linked(types=0, kinds=1)
+    del graph["edge_type"]
+    count, rest = len(graph["x"]), graph["edge_index"]
+    graph["x"] = np.vstack([graph["x"], graph["x"][:3]])
+    graph["edge_index"] = np.c_[rest, [count, count + 1]]
+    options = {"disjoint_train_ratio": 0.3, "undirected": undirected}
+    dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph, **options)
+    training = stratum.Training(epochs=2)
+    run = stratum.Job(dataset, tmp_path / "run", stratum.GCN(2, 8), training=training).train()
+    x, wanted = torch.tensor(graph["x"]), run.predict().values[:count]
+    unsaid, hiding = run.to_pyg(), run.to_pyg(hide_pairs=True)
+    shuffled = np.random.default_rng(0).permutation(graph["edge_index"], axis=1)
     np.testing.assert_allclose(
-        module(**fewer).detach(), run.predict(new_graph=other).values, atol=1e-5
+        unsaid(x, torch.tensor(shuffled)).detach()[:count], wanted, atol=1e-5
     )
+    removed, moved = rest, np.c_[rest, [count, count + 2]]
+    for edges in map(torch.tensor, (removed, moved, np.c_[moved, [count, count + 1]])):
+        with pytest.raises(stratum.BadInputError, match="hide_pairs=True"):
+            unsaid(x, edges)
+        np.testing.assert_allclose(hiding(x, edges).detach()[:count], wanted, atol=1e-5)
+    apart = torch.tensor([[count], [count + 2]])
+    assert torch.equal(unsaid(x, apart), run.to_pyg(hide_pairs=False)(x, apart))
 
 
 def test_the_pairs_come_checked_and_from_a_bucket_too(lab, bucket, monkeypatch):  # noqa: F811
@@ -56,17 +81,19 @@ def test_the_pairs_come_checked_and_from_a_bucket_too(lab, bucket, monkeypatch):
 
 
 @pytest.mark.parametrize(("undirected", "is_own"), [(False, True), (True, False)])
-def test_without_its_dataset_a_module_refuses_the_runs_graph_alone(tmp_path, undirected, is_own):
+def test_without_its_dataset_a_module_can_only_keep_all_edges(tmp_path, undirected, is_own):
     graph = graphs.linked(types=0, kinds=1)
     options = {"disjoint_train_ratio": 0.3, "undirected": undirected}
     dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph, **options)
     model = GCN(graph["x"].shape[1], 8, 2) if is_own else stratum.GCN(2, 8)
     training = stratum.Training(epochs=1)
     run = stratum.Job(dataset, tmp_path / "run", model, training=training).train(progress=False)
-    x, edges, knowing = torch.tensor(graph["x"]), torch.tensor(graph["edge_index"]), run.to_pyg()
+    x, edges = torch.tensor(graph["x"]), torch.tensor(graph["edge_index"])
+    knowing = run.to_pyg(hide_pairs=False)
     shutil.rmtree(dataset)
-    module = run.to_pyg()
-    with pytest.raises(stratum.BadInputError, match="may be the run's own graph"):
-        module(x, edges)
+    for hide_pairs, given in [(None, edges), (None, edges[:, 1:]), (True, edges)]:
+        with pytest.raises(stratum.BadInputError, match="only the run's dataset tells"):
+            run.to_pyg(hide_pairs=hide_pairs)(x, given)
+    module = run.to_pyg(hide_pairs=False)
     for other in [(x, edges[:, :1000]), (torch.cat([x, x]), torch.cat([edges, edges[:, :9]], 1))]:
         assert torch.equal(module(*other), knowing(*other))

@@ -1,5 +1,7 @@
 """`undirected` adds only the reverses that a two-way graph lacks, and so does `to_pyg()`."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 import torch
@@ -7,7 +9,7 @@ from torch_geometric.nn import GINEConv
 from torch_geometric.utils import to_undirected
 
 import stratum
-from stratum.tracing.prepared import USUAL_ROLES, Preparation
+from stratum.tracing.prepared import USUAL_ROLES, OwnGraph, Preparation
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
@@ -61,10 +63,27 @@ def test_reverses_that_disagree_are_refused(tmp_path):
         imported(tmp_path / "data", graph, undirected=True)
 
 
-def test_a_run_whose_edges_were_all_doubled_still_has_them_doubled():
+def test_a_run_whose_edges_were_all_doubled_has_them_doubled_once_that_is_said():
     given = {"edge_index": torch.tensor([[0, 1, 1], [1, 0, 2]])}
-    made = Preparation(4, undirected=True, edges=6).apply(given, USUAL_ROLES)
-    assert made["edge_index"].shape == (2, 6)
+    preparation = partial(Preparation, 4, undirected=True, own=OwnGraph(edges=6))
+    with pytest.raises(stratum.BadInputError, match='reverses="all"'):
+        preparation().apply(given, USUAL_ROLES)
+    assert preparation(reverses="all").apply(given, USUAL_ROLES)["edge_index"].shape == (2, 6)
+
+
+@pytest.mark.parametrize("name", ["edge_type", "edge_weight"])
+def test_a_knock_out_gets_the_reverses_that_the_whole_graph_does(tmp_path, name):
+    """The directions differ by what the module is not given. The last two vertices are apart."""
+    ring = np.stack([np.arange(len(X) - 2), np.roll(np.arange(len(X) - 2), 1)])
+    ends = np.hstack([ring, ring[::-1], ring[:, ::3] * [[1], [0]], [[len(X) - 2], [len(X) - 1]]])
+    graph = {"edge_index": ends, name: 1 + (ends[0] < ends[1])}
+    dataset, training = imported(tmp_path / "d", graph, undirected=True), stratum.Training(epochs=1)
+    run = stratum.Job(dataset, tmp_path / "run", stratum.SAGE(2, 8), training=training).train()
+    for given in map(torch.tensor, (ends, ends[:, :-1])):
+        with pytest.raises(stratum.BadInputError, match="cannot tell"):
+            run.to_pyg()(torch.tensor(X), given)
+        found = run.to_pyg(reverses="all")(torch.tensor(X), given).detach()
+        np.testing.assert_allclose(found[:-2], run.predict().values[:-2], atol=1e-5)
 
 
 @pytest.mark.parametrize("kept", [0, 0.9, 1])

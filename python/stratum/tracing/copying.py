@@ -22,11 +22,13 @@ from stratum.tracing import decoders, guard, outside, relational
 from stratum.tracing.adjacency import Adjacency
 from stratum.tracing.editions import Edition
 from stratum.tracing.inputs import GraphShape
+from stratum.tracing.lazy import is_a
 from stratum.tracing.messages import EdgeSet, Ends
 from stratum.tracing.model import misreads_counts, signature, with_calls, with_kinds
 from stratum.tracing.module import forget_caches, materialize, record, state_of
 from stratum.tracing.prepared import (
     USUAL_ROLES,
+    OwnGraph,
     Preparation,
     Prepared,
     Role,
@@ -144,7 +146,7 @@ def _checked_copy(
     graph = GraphShape.of(meta)
     hidden = torch.tensor(meta["hidden_pairs"]) if "hidden_pairs" in meta else None
     preparation = Preparation(
-        graph.features, **meta.get("preparation", {}), hidden=hidden, edges=meta["edges"]
+        graph.features, **meta.get("preparation", {}), hidden=hidden, hide_pairs=False
     )
     with torch.inference_mode(False):
         width = program["nodes"][-1]["width"] if program else graph.outputs
@@ -153,13 +155,16 @@ def _checked_copy(
         trained = _trained_copy(module, graph, state, steps)
         copied = _as_imported(trained, graph, preparation, width).eval()
     verdict = guard.check_copy(copied, meta, program) if program else guard.Verdict()
+    columns = (meta["edge_types"] > 1) + meta["weighted"] + meta.get("edge_features", 0)
+    own = OwnGraph(
+        meta["edges"],
+        columns,
+        (meta["location"], meta["fingerprint"]),
+        meta.get("edge_digest"),
+        meta.get("why_unknown", ""),
+    )
     for method in preparations(copied):
-        method.preparation = replace(
-            preparation,
-            why_unknown=meta.get("why_unknown", ""),
-            vertices=graph.vertices,
-            typed=graph.typed,
-        )
+        method.preparation = replace(preparation, own=own, **meta["choices"])
     return copied, verdict
 
 
@@ -184,6 +189,18 @@ def _trained_copy(
     return copied
 
 
+def _cannot_be_asked(thing: Any) -> bool:
+    """Whether `deepcopy` would fail on a lazy object or a Python module, which is then shared."""
+    if issubclass(type(thing), types.ModuleType):
+        return True
+    try:
+        isinstance(thing, type)
+        copier = getattr(thing, "__deepcopy__", None)
+    except Exception:
+        return True
+    return copier is not None and not callable(copier)
+
+
 def _with_its_functions(module: Module) -> Module:
     """`deepcopy` shares functions, so a lambda or a hook would go on using the original."""
     own = {id(it) for it in (*module.modules(), *module.parameters(), *module.buffers())}
@@ -195,7 +212,9 @@ def _with_its_functions(module: Module) -> Module:
     functions: list[Any] = []
     cells: dict[int, tuple[Any, Any]] = {}
     for _, thing in reachable(module, into_classes=False):
-        if isinstance(thing, torch.Tensor) and not thing.is_leaf:
+        if _cannot_be_asked(thing):
+            memo[id(thing)] = thing
+        elif isinstance(thing, torch.Tensor) and not thing.is_leaf:
             memo[id(thing)] = thing.detach().clone()
         elif isinstance(thing, types.FunctionType) and leads_back(thing):
             functions.append(thing)
@@ -269,7 +288,7 @@ def _methods(part: Module) -> Iterator[str]:
     """Its public ones, but for those that every module or every message-passing layer has."""
     bases = (it for it in type(part).__mro__ if it.__name__ not in ("Module", "MessagePassing"))
     for name in {"forward", *(name for base in bases for name in vars(base))}:
-        is_function = inspect.isfunction(inspect.getattr_static(type(part), name, None))
+        is_function = is_a(inspect.getattr_static(type(part), name, None), types.FunctionType)
         is_step = name in _STEPS_OF_PASSING and hasattr(part, "propagate")
         if is_function and not (name.startswith("_") or is_step):
             yield name

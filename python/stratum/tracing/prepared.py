@@ -3,20 +3,23 @@
 import contextvars
 import copy
 import weakref
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import Module
 from torch.utils._pytree import tree_map
 
+from stratum.dataset import may_have_unlike_repeats
 from stratum.errors import BadInputError
 
 # The features; `edge_index` or `adj_t`; anything with a row for each edge; a PyG `Data`.
 Role = Literal["x", "graph", "edges", "data"]
 # By an argument's name, or by its place among `*args`.
 Roles = dict[str | int, Role]
+Reverses = Literal["all", "lacking"]
 
 # Those of import's options that are repeated on any graph.
 OPTIONS = ("normalize_features", "undirected")
@@ -37,6 +40,52 @@ _prepared: weakref.WeakValueDictionary[int, Tensor] = weakref.WeakValueDictionar
 
 
 @dataclass(frozen=True)
+class OwnGraph:
+    """The run's graph as import left it. It may have a call refused, and never changes a result."""
+
+    edges: int
+    columns: int = 0
+    """How many numbers import compared an edge with its reverse by: type, weight and features."""
+    source: tuple[str, str] = ("", "")
+    """The dataset's location and fingerprint."""
+    digest: int | None = None
+    why_unknown: str = ""
+    """If the pairs whose edges import left out could not be read."""
+
+    def require(self, ends: Tensor) -> None:
+        """Refuses any other graph, in which the numbers of the run's pairs may mean nothing."""
+        if self.why_unknown:
+            raise BadInputError(
+                "only the run's dataset tells which edges `disjoint_train_ratio` left out: "
+                f"{self.why_unknown}. Give the job that dataset, or import it again, and call "
+                "`to_pyg()` anew. To leave out none, call `to_pyg(hide_pairs=False)`"
+            )
+        if ends.shape[1] != self.edges or _digest(ends) != self.digest:
+            raise BadInputError(
+                "this is not the run's graph, and it has edges between vertices with the numbers "
+                "of pairs that `disjoint_train_ratio` hid from the run. Call "
+                "`to_pyg(hide_pairs=True)` to leave those out, as for a knock-out in the run's "
+                "graph, or `to_pyg(hide_pairs=False)` to keep them, as for another graph"
+            )
+
+    def check_reverses(self, columns: int, with_lacking: int, with_all: int) -> None:
+        """For a graph that would have so many edges with only the lacking reverses, or with all.
+
+        Import may have compared more `columns` than a call has, and at first it added all.
+        """
+        if with_lacking != self.edges and (
+            with_all == self.edges
+            or (columns < self.columns and may_have_unlike_repeats(*self.source))
+        ):
+            raise BadInputError(
+                "most of these edges have a reverse, and the module cannot tell which `undirected` "
+                "would add, as that depends on all their types, weights and features. Call "
+                '`to_pyg(reverses="all")`, or add the reverses yourself and call '
+                '`to_pyg(reverses="lacking")`'
+            )
+
+
+@dataclass(frozen=True)
 class Preparation:
     """What import did to a graph that has so many `features`."""
 
@@ -45,20 +94,15 @@ class Preparation:
     undirected: bool = False
     hidden: Tensor | None = field(default=None, repr=False)
     """The pairs whose edges it left out, as `[2, pairs]`."""
-    edges: int = 0
-    """How many edges that left. It tells the run's own graph from any other."""
-    why_unknown: str = ""
-    """If those pairs could not be read. What may be the run's graph of `vertices` is refused."""
-    vertices: int = 0
-    typed: bool = False
-    """Whether an edge's reverse had to be of its type."""
+    hide_pairs: bool | None = True
+    """Whether those edges are left out. With None, a graph that has some must be the run's."""
+    reverses: Reverses | None = None
+    """Which edges `undirected` gives a reverse. With None, import's rule decides."""
+    own: OwnGraph | None = None
 
     def apply(self, given: dict[Any, Any], roles: Roles) -> dict[Any, Any]:
         """Those of the arguments that change."""
         made: dict[Any, Any] = {}
-        xs = [it for key, it in given.items() if roles.get(key) == "x" and isinstance(it, Tensor)]
-        if self.vertices and xs and not any(self.vertices in it.shape for it in xs):
-            return replace(self, vertices=0).apply(given, roles)
         for key, value in given.items():
             role = None if value is None else roles.get(key)
             if role == "data" and hasattr(value, "to_dict"):
@@ -96,36 +140,22 @@ class Preparation:
 
     def _chosen(self, graph: Tensor, rows: list[Tensor]) -> tuple[Tensor, Tensor]:
         """Which edges are kept, and which get a reverse."""
-        every = shown = torch.ones_like(graph[0], dtype=torch.bool)
-        if self.hidden is not None:
+        shown, no_loop = torch.ones_like(graph[0], dtype=torch.bool), graph[0] != graph[1]
+        if self.hidden is not None and self.hide_pairs is not False:
             shown = ~torch.isin(_unordered(graph), _unordered(self.hidden.to(graph.device)))
-
-        def is_the_runs(turned: Tensor) -> bool:
-            return bool(shown.sum() + (shown & turned).sum() == self.edges)
-
-        turned = (graph[0] != graph[1]) & self.undirected
-        has_more = bool(len(every) + turned.sum() > self.edges)
-        # Import may have known more of the edges than this call does, and once doubled any graph.
-        if self.undirected and not is_the_runs(turned):
-            turned = _to_reverse(graph, rows)
-        if is_the_runs(turned):
-            return shown, shown & turned
-        if self.why_unknown and has_more and graph.max() < self.vertices:
-            raise BadInputError(
-                "this may be the run's own graph, and only the run's dataset tells which of its "
-                f"edges `disjoint_train_ratio` left out: {self.why_unknown}. Give the job that "
-                "dataset, or import it again, and call `to_pyg()` anew"
-            )
-        # Where import adds only some reverses, those are for under half of the edges.
-        lacks_some = len(every) + turned.sum() < self.edges < 1.5 * len(every)
-        lacks_types = self.typed and all(it.is_floating_point() for it in rows)
-        if self.undirected and lacks_types and lacks_some and graph.max() < self.vertices:
-            raise BadInputError(
-                "this may be the run's own graph, to which `undirected` added reverses for edges "
-                "whose own reverse has another type. The module is not given the types: add the "
-                "reverses yourself, or use `predict`"
-            )
-        return every, turned
+        turned = no_loop & self.undirected
+        if self.undirected and self.reverses != "all":
+            lacking = _lacking_reverses(graph, rows)
+            # By import's rule, that is so only if most edges have theirs.
+            if self.reverses == "lacking" or 2 * lacking.sum() < no_loop.sum():
+                turned = lacking
+                if self.own and not self.reverses:
+                    counts = (int(shown.sum() + (shown & it).sum()) for it in (lacking, no_loop))
+                    self.own.check_reverses(sum(it.shape[1:].numel() for it in rows), *counts)
+        turned = turned & shown
+        if self.own and self.hide_pairs is None and (self.own.why_unknown or not shown.all()):
+            self.own.require(torch.cat([graph[:, shown], graph[:, turned].flip(0)], 1))
+        return shown, turned
 
     def _normalized(self, x: Any) -> Any:
         if not isinstance(x, Tensor) or x.shape[-1:] != (self.features,):
@@ -148,8 +178,17 @@ def _unordered(ends: Tensor) -> Tensor:
     return ends.amin(0).long() << 32 | ends.amax(0).long()
 
 
-def _to_reverse(graph: Tensor, rows: list[Tensor]) -> Tensor:
-    """By import's rule: all edges but loops, or only those that lack a reverse if most have one."""
+def _digest(ends: Tensor) -> int:
+    """Of edges in any order, as `stratum describe --learned-pairs` gives it."""
+    keys = (ends[0].long() << 32 | ends[1].long()).cpu().numpy().view(np.uint64)
+    for _ in range(2):
+        keys = keys * np.uint64(0x9E3779B97F4A7C15)
+        keys ^= keys >> np.uint64(32)
+    return int(keys.sum())
+
+
+def _lacking_reverses(graph: Tensor, rows: list[Tensor]) -> Tensor:
+    """The edges that have no reverse with the same `rows`."""
     no_loop, is_down = graph[0] != graph[1], (graph[0] > graph[1]).long()
     alike = _unordered(graph).unique(return_inverse=True)[1]
     columns = (column for it in rows if it.numel() for column in it.detach().reshape(len(it), -1).T)
@@ -160,7 +199,7 @@ def _to_reverse(graph: Tensor, rows: list[Tensor]) -> Tensor:
     counts, order = ways.bincount(minlength=2 * len(ways)), ways.argsort(stable=True)
     earlier_repeats = order.argsort() - (counts.cumsum(0) - counts)[ways]
     lacking: Tensor = no_loop & (earlier_repeats >= counts[ways ^ 1])
-    return lacking if 2 * lacking.sum() < no_loop.sum() else no_loop
+    return lacking
 
 
 def sparse_matrix(places: Tensor, values: Tensor, size: int) -> Tensor:
@@ -203,7 +242,7 @@ class Prepared:
 def preparations(module: Module) -> list[Prepared]:
     """Those anywhere in the module."""
     each = (it for part in module.modules() for it in vars(part).values())
-    return [it for it in each if isinstance(it, Prepared)]
+    return [it for it in each if type(it) is Prepared]
 
 
 def unprepare(module: Module) -> None:

@@ -8,6 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import psutil
 import pytest
 
 pytest.register_assert_rewrite("harness")
@@ -15,6 +16,8 @@ pytest.register_assert_rewrite("harness")
 from harness import Lab  # noqa: E402
 
 CLONE_NEWNET = 0x4000_0000
+
+BYTES_PER_WORKER = 3 << 30
 
 # Slurm resolves no name on a host that has only 127.0.0.1. All of 10.0.0.x becomes local.
 LOOPBACK_UP = "ip link set lo up && ip address add 10.0.0.1/24 dev lo"
@@ -24,6 +27,9 @@ def pytest_configure() -> None:
     heed_signals()
     if "PYTEST_XDIST_WORKER" in os.environ:
         take_own_ports()
+        # Linux shares busy cores out by session. In pytest's, all workers together would get as
+        # much as one command that a test runs in the background.
+        os.setsid()
 
 
 def take_own_ports() -> None:
@@ -41,8 +47,9 @@ def heed_signals() -> None:
 
 
 def pytest_xdist_auto_num_workers() -> int:
-    """A test is a whole cluster, so it gets several cores."""
-    return max(2, len(os.sched_getaffinity(0)) // 3)
+    """A test is a whole cluster, but mostly waits. Some cores stay free for its bursts."""
+    by_cores = len(os.sched_getaffinity(0)) * 7 // 8
+    return max(2, min(by_cores, psutil.virtual_memory().total // BYTES_PER_WORKER))
 
 
 @pytest.fixture(scope="session")

@@ -85,6 +85,8 @@ class Run:
 
     def __init__(self, folder: Path):
         self.folder = folder
+        # The log's text as last read, and its events. Tests poll a log that grows without end.
+        self._parsed: tuple[str, list[dict]] = "", []
 
     def __fspath__(self) -> str:
         return str(self.folder)
@@ -92,8 +94,14 @@ class Run:
     def events(self, kind: str | None = None) -> list[dict]:
         """The whole lines of `events.jsonl` so far."""
         log = self.folder / "events.jsonl"
-        lines = log.read_text().split("\n")[:-1] if log.exists() else []
-        return [event for event in map(json.loads, lines) if kind in (None, event["event"])]
+        text = log.read_text() if log.exists() else ""
+        known, events = self._parsed
+        if not text.startswith(known):
+            known, events = "", []
+        *lines, unfinished = text[len(known) :].split("\n")
+        events = events + [json.loads(line) for line in lines]
+        self._parsed = text.removesuffix(unfinished), events
+        return [dict(event) for event in events if kind in (None, event["event"])]
 
     def history(self) -> list[tuple]:
         """All that must be the same, to the bit, on any plan."""
@@ -247,7 +255,6 @@ class Lab:
 
     def reference(self, job: Job) -> Run:
         run = Run(self.fresh("reference"))
-        # Linux shares busy cores out by session, and pytest's has one share for all its workers.
         self.start("reference", job, "--run", run).finish()
         return run
 

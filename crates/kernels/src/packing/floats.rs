@@ -6,7 +6,7 @@
 //!
 //! SAFETY, of every block in this file: it is inlined into a kernel whose lanes are `L`.
 
-use super::delta::Directions;
+use super::learning::Learning;
 use super::piece::{Scratch, total};
 use super::stack::Stack;
 use super::{Change, VECTORS};
@@ -136,7 +136,7 @@ pub(super) struct Split<'a> {
 
 impl Change for Split<'_> {
     #[inline(always)]
-    fn apply<L: Lanes>(self, stack: &mut Stack<L>, _: &mut Scratch, _: &mut Directions) {
+    fn apply<L: Lanes>(self, stack: &mut Stack<L>, _: &mut Scratch, _: &mut Learning) {
         let Some(cut) = Cut::of::<L>(self.piece) else { return };
         unsafe {
             let (zero, one, top) = (L::splat(0), L::splat(1), L::splat(cut.exponent));
@@ -168,7 +168,7 @@ pub(super) struct Join<'a> {
 
 impl Change for Join<'_> {
     #[inline(always)]
-    fn apply<L: Lanes>(self, stack: &mut Stack<L>, _: &mut Scratch, _: &mut Directions) {
+    fn apply<L: Lanes>(self, stack: &mut Stack<L>, _: &mut Scratch, _: &mut Learning) {
         // The exponent of a float whose last bit is worth one.
         const WHOLE: u32 = 127 + MANTISSA_BITS;
         unsafe {

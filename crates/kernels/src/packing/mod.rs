@@ -15,16 +15,22 @@
 //! A frame is a stack (`stack.rs`): **rows are read from last to first,** and reading uses the frame up. It ends with
 //! the lanes' unfinished words and a checksum of the caller's.
 
-mod delta;
+mod columns;
 pub mod flips;
 mod floats;
+mod learning;
 mod piece;
+mod plain;
+mod prediction;
+mod reference;
+mod rice;
 mod stack;
 
-pub use self::delta::reference_bytes;
-use self::delta::{Against, Directions, PIECE_BYTES};
 use self::floats::{Cut, Distances, Join, NOTE_BITS, Split};
-use self::piece::Scratch;
+use self::learning::Learning;
+use self::piece::{Against, Scratch};
+use self::reference::PIECE_BYTES;
+pub use self::reference::reference_bytes;
 use self::stack::Stack;
 use crate::isa::{Isa, Kernel, Vector, vectorized};
 use crate::lanes::{LANES, Lanes, Words};
@@ -82,24 +88,24 @@ struct Frame<'a> {
     held: Words,
     held_bits: Words,
     scratch: Scratch,
-    directions: Directions,
+    learning: Learning,
 }
 
 impl<'a> Frame<'a> {
     fn new(words: &'a mut [u32], len: usize, held: Words, held_bits: Words) -> Self {
-        Self { words, len, held, held_bits, scratch: Scratch::new(), directions: Directions::default() }
+        Self { words, len, held, held_bits, scratch: Scratch::default(), learning: Learning::default() }
     }
 
     #[inline(always)]
     fn piece<'p>(&self, index: usize, wanted: Wanted<'p>, reference: &'p mut Reference) -> Piece<'p> {
         let reference = reference.as_mut().and_then(|row| row.chunks_mut(PIECE_BYTES).nth(index));
-        Piece { index, wanted, is_predicted: reference.is_some() || self.directions.may_learn, reference }
+        Piece { index, wanted, is_predicted: reference.is_some() || self.learning.may_learn, reference }
     }
 }
 
 /// What to do to a frame.
 trait Change {
-    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions);
+    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, learning: &mut Learning);
 }
 
 /// A note is a number of so many bits that goes under the piece.
@@ -131,8 +137,8 @@ macro_rules! apply {
     }};
 }
 
-struct PushDirections;
-struct PopDirections;
+struct PushLessons;
+struct PopLessons;
 
 struct Apply<'a, 'f, C>(&'a mut Frame<'f>, C);
 
@@ -153,7 +159,7 @@ impl<C: Change> Kernel for Apply<'_, '_, C> {
         // SAFETY: these are the kernel's own lanes.
         let (held, held_bits) = unsafe { (V::Lanes::load(&frame.held), V::Lanes::load(&frame.held_bits)) };
         let mut stack = Stack { words: frame.words, len: frame.len, held, held_bits };
-        change.apply(&mut stack, &mut frame.scratch, &mut frame.directions);
+        change.apply(&mut stack, &mut frame.scratch, &mut frame.learning);
         // SAFETY: likewise.
         (frame.len, frame.held, frame.held_bits) =
             unsafe { (stack.len, stack.held.words(), stack.held_bits.words()) };
@@ -162,7 +168,7 @@ impl<C: Change> Kernel for Apply<'_, '_, C> {
 
 impl<const COLUMNS: usize, const PREDICTED: bool> Change for Known<Push<'_>, COLUMNS, PREDICTED> {
     #[inline(always)]
-    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions) {
+    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, learning: &mut Learning) {
         let Push { words, note, piece: Piece { index, wanted, reference, .. } } = self.0;
         let words = if COLUMNS > 0 { &words[..COLUMNS] } else { words };
         if let Some((note, bits)) = note {
@@ -174,27 +180,27 @@ impl<const COLUMNS: usize, const PREDICTED: bool> Change for Known<Push<'_>, COL
             _ => pad(&mut padded, words),
         };
         if PREDICTED {
-            let against = Against { reference, directions, index };
+            let against = Against { reference, learning, index };
             stack.push_against(scratch, vectors, &masks, against, words.len());
         } else {
-            stack.push_piece(scratch, vectors, &masks);
+            stack.push_alone(scratch, vectors, &masks);
         }
     }
 }
 
 impl<const COLUMNS: usize, const PREDICTED: bool> Change for Known<Pop<'_>, COLUMNS, PREDICTED> {
     #[inline(always)]
-    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions) {
+    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, learning: &mut Learning) {
         let Pop { sums, note, piece: Piece { index, wanted, reference, .. } } = self.0;
         let sums = if COLUMNS > 0 { &mut sums[..COLUMNS] } else { sums };
         let (masks, mut padded) = (masks_of(wanted, index, sums.len()), None);
         let is_whole = sums.len().is_multiple_of(LANES);
         let vectors = if is_whole { sums.as_chunks_mut().0 } else { pad(&mut padded, sums) };
         if PREDICTED {
-            let against = Against { reference, directions, index };
+            let against = Against { reference, learning, index };
             stack.pop_against(scratch, vectors, &masks, against);
         } else {
-            stack.pop_piece(scratch, vectors, &masks);
+            stack.pop_alone(scratch, vectors, &masks);
         }
         if let Some(padded) = &padded {
             sums.copy_from_slice(&padded.as_flattened()[..sums.len()]);
@@ -205,17 +211,17 @@ impl<const COLUMNS: usize, const PREDICTED: bool> Change for Known<Pop<'_>, COLU
     }
 }
 
-impl Change for PushDirections {
+impl Change for PushLessons {
     #[inline(always)]
-    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions) {
-        stack.push_directions(scratch, directions);
+    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, learning: &mut Learning) {
+        stack.push_lessons(scratch, learning);
     }
 }
 
-impl Change for PopDirections {
+impl Change for PopLessons {
     #[inline(always)]
-    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions) {
-        stack.pop_directions(scratch, directions);
+    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, learning: &mut Learning) {
+        stack.pop_lessons(scratch, learning);
     }
 }
 
@@ -238,13 +244,14 @@ impl<'a> Packer<'a> {
 
     /// Allows Rice's code or not. It saves most of a bit a value, and takes about a third of each end's time.
     pub fn with_rice(mut self, may_have_rice: bool) -> Self {
-        self.0.scratch.may_have_rice = may_have_rice;
+        self.0.scratch.is_without_rice = !may_have_rice;
         self
     }
 
     /// Says how many rows will follow. If they are enough to repay it, they learn from each other.
     pub fn expecting(mut self, rows: usize) -> Self {
-        self.0.directions.may_learn = rows >= LEAST_LEARNING_ROWS;
+        self.0.learning.may_learn = rows >= LEAST_LEARNING_ROWS;
+        self.0.learning.rows = rows.try_into().unwrap_or(u32::MAX);
         self
     }
 
@@ -312,7 +319,7 @@ impl<'a> Packer<'a> {
 
     /// Ends the frame, and returns its words.
     pub fn finish(mut self, checksum: i64) -> &'a [u32] {
-        self.1.run(Apply(&mut self.0, PushDirections));
+        self.1.run(Apply(&mut self.0, PushLessons));
         let Frame { words, len, held, held_bits, .. } = self.0;
         let (lanes, rest) = words[len..].split_at_mut(LANES);
         // A bit above those that a lane holds says how many they are.
@@ -333,7 +340,7 @@ impl<'a> Unpacker<'a> {
         let held_bits = lanes.map(|lane| (lane | 1).ilog2());
         let (len, held) = (rest.len(), std::array::from_fn(|lane| lanes[lane] & !(1 << held_bits[lane])));
         let mut frame = Frame::new(words, len, held, held_bits);
-        Isa::chosen().run(Apply(&mut frame, PopDirections));
+        Isa::chosen().run(Apply(&mut frame, PopLessons));
         Some((Self(frame, Isa::chosen()), bytemuck::cast(checksum)))
     }
 
@@ -401,7 +408,7 @@ impl<'a> Unpacker<'a> {
     /// Whether all of the frame has been read. Damage that spreads to many values, and so might cancel out in a
     /// checksum, leaves something over.
     pub fn is_empty(&self) -> bool {
-        self.0.len == 0 && self.0.held_bits == [0; LANES] && self.0.directions.are_undone()
+        self.0.len == 0 && self.0.held_bits == [0; LANES] && self.0.learning.is_undone()
     }
 }
 
@@ -457,7 +464,7 @@ mod tests {
             let rows = rows(width);
             let put = |packer: &mut Packer| {
                 for (at, (row, wanted)) in rows.iter().enumerate() {
-                    packer.0.scratch.may_have_rice = at % 5 > 0;
+                    packer.0.scratch.is_without_rice = at % 5 == 0;
                     match narrow(row) {
                         Some(row) => packer.put(&row, wanted.as_deref(), None),
                         None => packer.put_wide(row, wanted.as_deref()),
@@ -665,7 +672,7 @@ mod tests {
         let words = bits.map_or(columns, |bits| bits.row_words(columns));
         let [mut frame, plain] = [(isa, &mut *sender), (Isa::Portable, twin)].map(|(isa, references)| {
             packed(isa, room_for(rows.len() / words, columns + 1), |packer| {
-                packer.0.directions.may_learn = true;
+                (packer.0.learning.may_learn, packer.0.learning.rows) = (true, (rows.len() / words) as u32);
                 let mut references = references.chunks_mut(each);
                 rows.chunks(words).for_each(|row| match bits {
                     Some(bits) => packer.put_rounded(bits, row, columns, references.next()),

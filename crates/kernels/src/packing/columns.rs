@@ -2,7 +2,8 @@
 //!
 //! SAFETY, of every block in this file: it is inlined into a kernel whose lanes are `L`.
 
-use super::piece::count;
+use super::piece::{Seen, count};
+use super::reference::Remembered;
 use super::stack::{Stack, in_first};
 use super::{Masks, VECTORS};
 use crate::lanes::{LANES, Lanes};
@@ -10,52 +11,94 @@ use crate::lanes::{LANES, Lanes};
 /// A flip is its place in its vector, and a bit that says whether that vector has another.
 const FLIP_BITS: u32 = LANES.ilog2() + 1;
 
-/// The columns that have values.
-#[derive(Clone, Copy)]
-pub(super) enum Columns {
-    /// All that are wanted.
+/// A way to tell them.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Way {
+    /// They are all that are wanted.
     Wanted,
-    /// Those of a mask, which follows.
+    /// A mask follows.
     Masked,
-    /// Those that the reference leads one to expect, but for some flips, which follow.
-    Flipped,
+    /// They are those that are not zero in the reference, but for some flips, which follow.
+    AsBefore,
+    /// Likewise, those that most of the frame's rows have, or all until that is known.
+    AsUsual,
 }
 
-impl Columns {
+impl Way {
     pub const BITS: u32 = 2;
-
-    /// The cheapest way if a zero takes `zero_bits` as a value, its columns, and its bits.
-    #[inline(always)]
-    pub fn choose(
-        [wanted, expected, nonzero]: [&Masks; 3],
-        vectors: usize,
-        zero_bits: u32,
-    ) -> (Self, Masks, u32) {
-        let (mut there, mask_bits) = (*nonzero, (LANES * vectors) as u32);
-        // A column that has become zero may cost less as a value than as a flip.
-        if zero_bits < FLIP_BITS {
-            there = std::array::from_fn(|at| expected[at] | nonzero[at]);
-        }
-        let (flip_bits, values) =
-            (vectors as u32 + FLIP_BITS * count(&differing(expected, &there)), count(nonzero));
-        let for_wanted = count(wanted).saturating_sub(values) * zero_bits;
-        let for_flips = flip_bits + (count(&there) - values) * zero_bits;
-        if for_wanted <= for_flips.min(mask_bits) {
-            (Self::Wanted, *wanted, 0)
-        } else if for_flips <= mask_bits {
-            (Self::Flipped, there, flip_bits)
-        } else {
-            (Self::Masked, *nonzero, mask_bits)
-        }
-    }
 
     #[inline(always)]
     pub fn from_code(code: u32) -> Self {
-        match code % (1 << Self::BITS) {
-            0 => Self::Wanted,
-            1 => Self::Masked,
-            _ => Self::Flipped,
+        [Self::Wanted, Self::Masked, Self::AsBefore, Self::AsUsual][code as usize % (1 << Self::BITS)]
+    }
+}
+
+/// What both ends know of a piece's columns.
+pub(super) struct Hints<'a> {
+    pub wanted: &'a Masks,
+    pub before: Option<&'a Remembered<'a>>,
+    pub usual: Option<&'a Masks>,
+    pub vectors: usize,
+}
+
+impl Hints<'_> {
+    /// The columns that flips are counted from, if this `way` has them.
+    #[inline(always)]
+    fn expected<L: Lanes>(&self, way: Way) -> Option<Masks> {
+        let columns = if way == Way::AsBefore {
+            self.before?.nonzero::<L>()
+        } else {
+            *self.usual.unwrap_or(self.wanted)
+        };
+        Some(std::array::from_fn(|at| columns[at] & self.wanted[at]))
+    }
+}
+
+/// The columns that have values, and how they are told.
+pub(super) struct Columns {
+    pub there: Masks,
+    /// How many those are.
+    pub count: u32,
+    pub way: Way,
+    flips: Masks,
+    pub size_bits: u32,
+}
+
+impl Columns {
+    /// The cheapest, if a zero takes `zero_bits` as a value.
+    #[inline(always)]
+    pub fn choose<L: Lanes>(
+        hints: &Hints,
+        &Seen { ref nonzero, values, wanted, .. }: &Seen,
+        zero_bits: u32,
+    ) -> Self {
+        let (vectors, zeros) = (hints.vectors as u32, wanted.saturating_sub(values));
+        let mut best =
+            Self { there: *hints.wanted, count: wanted, way: Way::Wanted, flips: [0; _], size_bits: 0 };
+        let (mut least_bits, mask_bits) = (zeros * zero_bits, LANES as u32 * vectors);
+        if least_bits > mask_bits {
+            (best, least_bits) = (
+                Self { there: *nonzero, count: values, way: Way::Masked, size_bits: mask_bits, ..best },
+                mask_bits,
+            );
         }
+        for way in [Way::AsBefore, Way::AsUsual] {
+            if least_bits <= vectors {
+                break;
+            }
+            let Some(expected) = hints.expected::<L>(way) else { continue };
+            // A column that has become zero may cost less as a value than as a flip.
+            let kept = if zero_bits < FLIP_BITS { u16::MAX } else { 0 };
+            let there = std::array::from_fn(|at| expected[at] & kept | nonzero[at]);
+            let flips = differing(&expected, &there);
+            let size_bits = vectors + FLIP_BITS * count(&flips);
+            let count = if kept == 0 { values } else { count(&there) };
+            let with_zeros = size_bits + (count - values) * zero_bits;
+            if with_zeros < least_bits {
+                (best, least_bits) = (Self { there, count, way, flips, size_bits }, with_zeros);
+            }
+        }
+        best
     }
 }
 
@@ -71,22 +114,23 @@ fn in_lanes<L: Lanes>(masks: &Masks) -> L {
 }
 
 impl<L: Lanes> Stack<'_, L> {
-    /// Tells the columns that are `there` in a piece of so many `vectors`.
     #[inline(always)]
-    pub fn push_columns(&mut self, way: Columns, [expected, there]: [&Masks; 2], vectors: usize) {
-        match way {
-            Columns::Wanted => {}
-            Columns::Masked => self.push_mask(there, vectors),
-            Columns::Flipped => self.push_flips(&differing(expected, there), vectors),
+    pub fn push_columns(&mut self, columns: &Columns, vectors: usize) {
+        match columns.way {
+            Way::Wanted => {}
+            Way::Masked => self.push_mask(&columns.there, vectors),
+            Way::AsBefore | Way::AsUsual => self.push_flips(&columns.flips, vectors),
         }
     }
 
     #[inline(always)]
-    pub fn pop_columns(&mut self, way: Columns, [wanted, expected]: [&Masks; 2], vectors: usize) -> Masks {
+    pub fn pop_columns(&mut self, way: Way, hints: &Hints) -> Masks {
         match way {
-            Columns::Wanted => *wanted,
-            Columns::Masked => self.pop_mask(vectors),
-            Columns::Flipped => differing(expected, &self.pop_flips(vectors)),
+            Way::Wanted => *hints.wanted,
+            Way::Masked => self.pop_mask(hints.vectors),
+            Way::AsBefore | Way::AsUsual => {
+                differing(&hints.expected::<L>(way).unwrap_or_default(), &self.pop_flips(hints.vectors))
+            }
         }
     }
 
@@ -100,8 +144,8 @@ impl<L: Lanes> Stack<'_, L> {
         unsafe { self.pop(in_first(vectors, LANES as u32)).words() }.map(|word| word as u16)
     }
 
-    /// Every lane names one flip of its vector in each turn. The reader meets the turns from last to first, and there a
-    /// lane must begin at once and go on until it has no more. So here it waits until it has one for each turn that is left.
+    /// The reader learns which vectors have flips, and then one flip of each in every turn, until none has more. So the
+    /// turns are found first, and pushed from the last.
     #[inline(always)]
     fn push_flips(&mut self, flipped: &Masks, vectors: usize) {
         unsafe {

@@ -3,14 +3,14 @@
 //! A row is cut into pieces of 256 columns, and each piece leaves out all that it can:
 //!
 //! - the columns that the receiver does not want, which both ends know;
-//! - its zeros, for one bit a column, where that pays;
-//! - the sign, if nothing is negative;
-//! - the bits above its largest magnitude;
-//! - more leading zeros, by Rice's code, where that pays (`piece.rs`);
-//! - what the frame's other rows predict, and the same row in the layer before if both ends keep that (`delta.rs`).
+//! - its zeros, for a bit a column or less, where that pays (`columns.rs`);
+//! - the sign, if nothing is negative, and the bits above its largest magnitude (`plain.rs`);
+//! - more leading zeros, by Rice's code, where that pays (`rice.rs`);
+//! - with *delta coding*, what can be predicted (`prediction.rs`) from the frame's other rows (`learning.rs`), and from
+//!   the same row in the layer before if both ends keep that (`reference.rs`).
 //!
 //! So values never take more bits than if each were its piece's largest, and a frame's size follows the data.
-//! Floats first become integers (`floats.rs`).
+//! `piece.rs` makes these choices. Floats first become integers (`floats.rs`).
 //!
 //! A frame is a stack (`stack.rs`): **rows are read from last to first,** and reading uses the frame up. It ends with
 //! the lanes' unfinished words and a checksum of the caller's.
@@ -45,9 +45,6 @@ pub const HEADER_BITS: usize = 8;
 /// See [`HEADER_BITS`].
 pub const FLOAT_HEADER_BITS: usize = HEADER_BITS + NOTE_BITS;
 
-/// Fewer rows do not save what a frame's direction takes.
-const LEAST_LEARNING_ROWS: usize = 16;
-
 /// What a frame adds to its pieces.
 pub const TRAILER_WORDS: usize = LANES + 2;
 
@@ -61,6 +58,9 @@ pub type Wanted<'a> = Option<&'a [u32]>;
 
 /// What both ends keep of a row from one layer to the next, if they do: [`reference_bytes`] that start as zeros.
 pub type Reference<'a> = Option<&'a mut [i8]>;
+
+/// A word for each column of a piece.
+type Table = [Words; VECTORS];
 
 /// A choice of a piece's columns: sixteen bits for each of its vectors.
 type Masks = [u16; VECTORS];
@@ -77,8 +77,25 @@ fn masks_of(wanted: Wanted, index: usize, columns: usize) -> Masks {
             None => pairs.iter_mut().zip(words).for_each(|(pair, word)| *pair = word.to_le_bytes()),
         }
     }
-    let present = |vector: usize| (1u32 << columns.saturating_sub(LANES * vector).min(LANES)) - 1;
-    std::array::from_fn(|vector| halves[vector] & present(vector) as u16)
+    let present = first_columns(columns);
+    std::array::from_fn(|vector| halves[vector] & present[vector])
+}
+
+/// The first so many `columns` of a piece.
+#[inline(always)]
+fn first_columns(columns: usize) -> &'static Masks {
+    const ENDS: [[u16; 2 * VECTORS + 1]; LANES] = {
+        let (mut ends, mut at) = ([[0; 2 * VECTORS + 1]; LANES], 0);
+        while at < LANES * (VECTORS + 1) {
+            let (rest, vector) = (at % LANES, at / LANES);
+            ends[rest][vector] = if vector < VECTORS { u16::MAX } else { (1 << rest) - 1 };
+            at += 1;
+        }
+        ends
+    };
+    ENDS[columns % LANES][VECTORS.saturating_sub(columns / LANES)..]
+        .first_chunk()
+        .expect("zeros follow the end")
 }
 
 /// A frame between rows.
@@ -242,7 +259,8 @@ impl<'a> Packer<'a> {
         Self(Frame::new(room, 0, [0; LANES], [0; LANES]), Isa::chosen())
     }
 
-    /// Allows Rice's code or not. It saves most of a bit a value, and takes about a third of each end's time.
+    /// Allows Rice's code or not. It saves about a third of a bit a value, and takes about half of each end's time.
+    /// Rows that are delta-coded have it anyway.
     pub fn with_rice(mut self, may_have_rice: bool) -> Self {
         self.0.scratch.is_without_rice = !may_have_rice;
         self
@@ -250,8 +268,7 @@ impl<'a> Packer<'a> {
 
     /// Says how many rows will follow. If they are enough to repay it, they learn from each other.
     pub fn expecting(mut self, rows: usize) -> Self {
-        self.0.learning.may_learn = rows >= LEAST_LEARNING_ROWS;
-        self.0.learning.rows = rows.try_into().unwrap_or(u32::MAX);
+        self.0.learning.expect(rows);
         self
     }
 
@@ -643,6 +660,132 @@ mod tests {
         }
     }
 
+    /// Rows that nothing predicts, about `size` large. A column's values are `shrunk` by some bits, and are there with some `chance`.
+    fn uneven_rows(rows: usize, width: usize, size: f32, column: impl Fn(usize) -> (i32, f32)) -> Vec<i32> {
+        let [first, second, dice] = [1, 2, 3].map(|seed| test_numbers(seed, rows * width));
+        let value = |at: usize| {
+            let (shrunk, chance) = column(at % width);
+            i32::from(dice[at] < 2.0 * chance - 1.0) * ((first[at] * second[at] * size) as i32 >> shrunk)
+        };
+        (0..rows * width).map(value).collect()
+    }
+
+    /// The bits a value that such rows save by learning from each other. They must arrive whole.
+    fn saved_by_learning(column: impl Fn(usize) -> (i32, f32)) -> f64 {
+        let (rows, mut saved) = (uneven_rows(300, 272, 1e7, column), 0.0);
+        for isa in Isa::all() {
+            let [alone, mut together, portable] =
+                [(isa, 0), (isa, 300), (Isa::Portable, 300)].map(|(isa, expected)| {
+                    against(isa, &rows, 272, &mut vec![0; 300 * reference_bytes(272)], expected)
+                });
+            assert_eq!(together, portable);
+            saved = 32.0 * (alone.len() as f64 - together.len() as f64) / rows.len() as f64;
+            let found = read_against(isa, &mut together, 272, &mut vec![0; 300 * reference_bytes(272)]);
+            assert!(found.as_ref() == Some(&rows));
+        }
+        saved
+    }
+
+    #[test]
+    fn columns_of_different_sizes_take_different_bits() {
+        let saved = saved_by_learning(|column| (column as i32 % 5, 1.0));
+        assert!(saved > 0.4, "{saved}");
+    }
+
+    #[test]
+    fn rows_that_have_their_zeros_alike_save_most_of_their_masks() {
+        let saved = saved_by_learning(|column| (0, if column % 3 == 0 { 0.01 } else { 0.99 }));
+        assert!(saved > 0.5, "{saved}");
+    }
+
+    #[test]
+    fn learning_costs_little_where_there_is_nothing_to_learn() {
+        let saved = saved_by_learning(|_| (0, 0.5));
+        assert!(saved > -0.06, "{saved}");
+    }
+
+    #[test]
+    fn a_flipped_bit_that_spreads_by_the_columns_levels_or_the_usual_columns_is_noticed() {
+        let (column, isa) =
+            (|column| (column as i32 % 4 * 2, if column % 3 == 0 { 0.02 } else { 0.98 }), Isa::chosen());
+        let (rows, references) = (uneven_rows(80, 64, 1e4, column), vec![0; 80 * reference_bytes(64)]);
+        let frame = against(isa, &rows, 64, &mut references.clone(), 80);
+        let learned = unpacker(isa, &mut frame.clone()).0.learning.of(0, 4).clone();
+        assert!(learned.levels.is_some() && learned.usual.is_some());
+        for bit in 0..32 * (frame.len() - 2) {
+            let mut damaged = frame.clone();
+            damaged[bit / 32] ^= 1 << (bit % 32);
+            if let Some(found) = read_against(isa, &mut damaged, 64, &mut references.clone()) {
+                let wrong_rows = found.chunks(64).zip(rows.chunks(64)).filter(|(found, row)| found != row);
+                assert!(wrong_rows.count() <= 1, "bit {bit}");
+            }
+        }
+    }
+
+    #[test]
+    fn any_mix_of_rows_references_and_settings_arrives_whole_and_within_its_bound() {
+        let isas = Vec::from_iter(Isa::all());
+        for seed in 0..600 {
+            let draw = |key: u32, choices: usize| Stream::new(seed).bits(key) as usize % choices;
+            let (width, count) = (WIDTHS[draw(0, WIDTHS.len())], [1, 3, 16, 20, 40, 120][draw(1, 6)]);
+            let (size, expected) =
+                ([2.0, 30.0, 1e4, 1e7, 1e9][draw(2, 5)], [0, count, count, 1000][draw(3, 4)]);
+            let (referenced, each) = (count * draw(4, 3) / 2, reference_bytes(width));
+            let wanted =
+                Vec::from_iter((0..width.div_ceil(32) as u32).map(|at| Stream::new(seed).split(1).bits(at)));
+            let wanted = Some(&wanted[..]).filter(|_| draw(5, 3) == 0);
+            let [sender, twin, receiver] = &mut [0; 3].map(|_| vec![0; referenced * each]);
+            let uneven = uneven_rows(count, width, size, |at| {
+                (at as i32 % 3, [0.0, 0.3, 0.99, 1.0][(at + draw(6, 2) * at / 2) % 4])
+            });
+            let [first, second] = moving_rows(count, width, size);
+            for mut rows in [uneven, first, second] {
+                for (at, x) in rows.iter_mut().enumerate() {
+                    let is_wanted =
+                        wanted.is_none_or(|bits| bits[at % width / 32] >> (at % width % 32) & 1 == 1);
+                    *x *= i32::from(is_wanted && draw(100 + (at / width) as u32, 9) > 0);
+                }
+                let is_wide = |row: usize| draw(1000 + row as u32, 12) == 0;
+                let [mut frame, portable] =
+                    [(isas[draw(7, isas.len())], &mut *sender), (Isa::Portable, twin)].map(|(isa, kept)| {
+                        let mut room = vec![u32::MAX; room_for(2 * count, width)];
+                        let mut packer = Packer(
+                            Packer::new(&mut room).with_rice(draw(8, 4) > 0).expecting(expected).0,
+                            isa,
+                        );
+                        for (at, row) in rows.chunks(width).enumerate() {
+                            match is_wide(at) {
+                                true => {
+                                    packer.put_wide(&Vec::from_iter(row.iter().map(|&x| x.into())), wanted)
+                                }
+                                false => packer.put(row, wanted, kept.chunks_mut(each).nth(at)),
+                            }
+                        }
+                        packer.finish(-5).to_vec()
+                    });
+                let bits = |(at, row): (usize, &[i32])| {
+                    let magnitudes = row.iter().fold(0, |all, x| all | x ^ x >> 31);
+                    let value_bits =
+                        32 - magnitudes.leading_zeros() as usize + usize::from(row.iter().any(|&x| x < 0));
+                    width * value_bits + (1 + usize::from(is_wide(at))) * width.div_ceil(PIECE) * HEADER_BITS
+                };
+                let (words, lanes) = frame[..frame.len() - 2].split_last_chunk::<LANES>().unwrap();
+                let size_bits = 32 * words.len() + lanes.iter().map(|x| x.ilog2() as usize).sum::<usize>();
+                assert!(
+                    frame == portable && size_bits <= rows.chunks(width).enumerate().map(bits).sum(),
+                    "{seed}"
+                );
+                let mut unpacker = unpacker(isas[draw(9, isas.len())], &mut frame);
+                for (at, row) in rows.chunks(width).enumerate().rev() {
+                    let (mut found, reference) = (vec![0; width], receiver.chunks_mut(each).nth(at));
+                    unpacker.add_to_wide(&mut found, is_wide(at), wanted, reference);
+                    assert!(narrow(&found).as_deref() == Some(row), "{seed} {at}");
+                }
+                assert!(unpacker.is_empty() && sender == receiver, "{seed}");
+            }
+        }
+    }
+
     #[test]
     fn floats_keep_every_bit_and_relus_zeros_take_one_each() {
         let odd = [0.0, -0.0, f32::NAN, f32::NEG_INFINITY, 1e-44, f32::from_bits(u32::MAX), 2f32.next_down()];
@@ -672,7 +815,7 @@ mod tests {
         let words = bits.map_or(columns, |bits| bits.row_words(columns));
         let [mut frame, plain] = [(isa, &mut *sender), (Isa::Portable, twin)].map(|(isa, references)| {
             packed(isa, room_for(rows.len() / words, columns + 1), |packer| {
-                (packer.0.learning.may_learn, packer.0.learning.rows) = (true, (rows.len() / words) as u32);
+                packer.0.learning.expect(rows.len() / words);
                 let mut references = references.chunks_mut(each);
                 rows.chunks(words).for_each(|row| match bits {
                     Some(bits) => packer.put_rounded(bits, row, columns, references.next()),
@@ -741,6 +884,21 @@ mod tests {
                     "{bits:?} {alone} {against}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn a_frame_with_lessons_can_be_read_without_harm_after_any_damage() {
+        let rows = uneven_rows(80, 272, 1e7, |at| (at as i32 % 5, if at % 3 == 0 { 0.02 } else { 0.98 }));
+        let references = vec![0; 80 * reference_bytes(272)];
+        let frame = against(Isa::chosen(), &rows, 272, &mut references.clone(), 80);
+        for (isa, seed) in Isa::all().flat_map(|isa| (0..500).map(move |seed| (isa, seed))) {
+            let (mut damaged, draws) = (frame.clone(), Stream::new(seed));
+            // The lessons are in its last few hundred words. One word may hold the low bits of two rows.
+            damaged[frame.len() - 3 - draws.bits(0) as usize % 300] = draws.bits(1);
+            assert!(read_against(isa, &mut damaged, 272, &mut references.clone()).is_none_or(|found| {
+                found.chunks(272).zip(rows.chunks(272)).filter(|(found, row)| found != row).count() <= 2
+            }));
         }
     }
 

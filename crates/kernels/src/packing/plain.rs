@@ -3,7 +3,7 @@
 //!
 //! SAFETY, of every block in this file: it is inlined into a kernel whose lanes are `L`.
 
-use super::piece::{Header, Scratch, Seen, count};
+use super::piece::{Header, Scratch, Seen, count, vector_from};
 use super::stack::Stack;
 use super::{HEADER_BITS, Masks};
 use crate::lanes::{LANES, Lanes, Words};
@@ -21,9 +21,9 @@ pub(super) struct Plain {
 impl Plain {
     /// The way for a piece of so many `vectors`, and the bits that it then takes besides its header.
     #[inline(always)]
-    pub fn of(seen: &Seen, wanted: &Masks, vectors: usize) -> (Self, u32) {
+    pub fn of(seen: &Seen, vectors: usize) -> (Self, u32) {
         let bits = seen.extent.value_bits();
-        let (dense_bits, sparse_bits) = (count(wanted) * bits, seen.values * bits + (LANES * vectors) as u32);
+        let (dense_bits, sparse_bits) = (seen.wanted * bits, seen.values * bits + (LANES * vectors) as u32);
         (
             Self { bits, signed: seen.extent.signed, sparse: sparse_bits < dense_bits },
             dense_bits.min(sparse_bits),
@@ -47,12 +47,6 @@ impl Plain {
     }
 }
 
-/// The words of the scratch from the `value`th on.
-#[inline(always)]
-fn from(scratch: &mut Scratch, value: usize) -> &mut Words {
-    scratch.values.as_flattened_mut()[value..].first_chunk_mut().expect("a piece has no more")
-}
-
 impl<L: Lanes> Stack<'_, L> {
     #[inline(always)]
     pub fn push_plain(
@@ -60,25 +54,25 @@ impl<L: Lanes> Stack<'_, L> {
         scratch: &mut Scratch,
         piece: &[Words],
         plain: Plain,
-        [wanted, nonzero]: [&Masks; 2],
+        (wanted, seen): (&Masks, &Seen),
     ) {
         if plain.bits == 0 {
             return self.push_one(Header::EMPTY, HEADER_BITS);
         }
-        let columns = if plain.sparse { nonzero } else { wanted };
+        let columns = if plain.sparse { &seen.nonzero } else { wanted };
         let mut kept = 0;
-        if count(columns) as usize == LANES * piece.len() {
+        if !plain.sparse && seen.wanted as usize == LANES * piece.len() {
             scratch.values[..piece.len()].copy_from_slice(piece);
             kept = LANES * piece.len();
         } else {
             for (words, &columns) in piece.iter().zip(columns) {
-                unsafe { L::load(words).compress(columns, from(scratch, kept)) };
+                unsafe { L::load(words).compress(columns, vector_from(&mut scratch.values, kept)) };
                 kept += columns.count_ones() as usize;
             }
         }
         self.push_alike(&scratch.values, kept, plain.bits, plain.bias());
         if plain.sparse {
-            self.push_mask(nonzero, piece.len());
+            self.push_mask(&seen.nonzero, piece.len());
         }
         self.push_one(plain.header(), HEADER_BITS);
     }
@@ -99,7 +93,9 @@ impl<L: Lanes> Stack<'_, L> {
             return;
         }
         for (sums, columns) in sums.iter_mut().zip(columns) {
-            *sums = unsafe { L::load(sums).add(L::expand(from(scratch, next), columns)).words() };
+            *sums = unsafe {
+                L::load(sums).add(L::expand(vector_from(&mut scratch.values, next), columns)).words()
+            };
             next += columns.count_ones() as usize;
         }
     }

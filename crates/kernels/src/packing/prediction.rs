@@ -1,189 +1,136 @@
-//! What both ends predict of a piece: its reference and the frame's directions, each times a *gain* that the sender
+//! What both ends predict of a piece: its reference and the frame's direction, each times a *gain* that the sender
 //! fits by least squares. Differences wrap, so any prediction gives the right piece if both ends make the same one.
 //!
 //! SAFETY, of every block in this file: it is inlined into a kernel whose lanes are `L`.
 
-use super::VECTORS;
-use super::learning::{DIRECTIONS, Direction, Lessons};
-use super::piece::Scratch;
-use super::stack::Stack;
-use crate::lanes::{LANES, Lanes, Words};
+use super::Table;
+use super::learning::Direction;
+use crate::lanes::{Lanes, Words};
 
-/// The reference, and then the directions.
-pub(super) const TERMS: usize = 1 + DIRECTIONS;
+/// A gain travels as a float: a mantissa of so many bits, and five for an exponent. The least code stands for zero.
+struct Short {
+    mantissa_bits: u32,
+    least: f32,
+}
 
-/// The products of the terms and the piece with each other.
-const PRODUCTS: usize = (TERMS + 1) * (TERMS + 2) / 2;
+impl Short {
+    /// The exponents span what a typical entry may add to a prediction, from an eighth on.
+    const OF_REFERENCE: Self = Self { mantissa_bits: 8, least: 0.125 / 128.0 };
+    const OF_DIRECTION: Self = Self { mantissa_bits: 5, least: 0.125 / Direction::SIZE };
 
-/// A gain travels as a float with a sign, an exponent of this many bits, and a mantissa.
-const EXPONENT_BITS: u32 = 5;
+    const fn bits(&self) -> u32 {
+        5 + self.mantissa_bits
+    }
 
-/// Each term's mantissa, and the size of its entries. The exponents span what such an entry may add to a prediction.
-const FORMS: [(u32, f32); 4] = [(7, 128.0), (6, Direction::SIZE), (3, Direction::SIZE), (3, Direction::SIZE)];
+    #[inline(always)]
+    fn code(&self, magnitude: f32) -> u32 {
+        let dropped = 23 - self.mantissa_bits;
+        let above = magnitude.to_bits().saturating_sub(self.least.to_bits() - (1 << (dropped - 1)));
+        (above >> dropped).min((1 << self.bits()) - 1)
+    }
 
-/// The least that it may add, which stands for zero.
-const LEAST: f32 = 1.0 / 8.0;
+    #[inline(always)]
+    fn value(&self, code: u32) -> f32 {
+        let code = code % (1 << self.bits());
+        if code == 0 {
+            0.0
+        } else {
+            f32::from_bits((code << (23 - self.mantissa_bits)) + self.least.to_bits())
+        }
+    }
+}
 
-/// A term is left out if the terms before it leave less than this share of its square, which is rounding's.
-const LEAST_OWN_SHARE: f32 = 1e-5;
-
-/// A piece's gains, as they travel.
+/// A piece's gains as they travel. From the lowest bit: the direction's sign, its gain, and the reference's.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Gains([u32; TERMS]);
+pub(super) struct Gains(pub u32);
 
 impl Gains {
+    const DIRECTION_BITS: u32 = 1 + Short::OF_DIRECTION.bits();
+
+    /// The direction is left out if the reference leaves less than this share of its square, which may be rounding's.
+    const LEAST_OWN_SHARE: f32 = 1e-5;
+
+    /// What they take. A reference that is not there has a gain of zero.
     #[inline(always)]
-    fn code(term: usize, gain: f32) -> u32 {
-        let (mantissa_bits, size) = FORMS[term];
-        let (dropped, most) = (23 - mantissa_bits, (1 << (EXPONENT_BITS + mantissa_bits)) - 1);
-        let above = gain.abs().to_bits().saturating_sub((LEAST / size).to_bits() - (1 << (dropped - 1)));
-        (above >> dropped).min(most) << 1 | u32::from(gain < 0.0)
+    pub fn bits(has_reference: bool) -> u32 {
+        Self::DIRECTION_BITS + u32::from(has_reference) * Short::OF_REFERENCE.bits()
     }
 
     #[inline(always)]
-    pub fn of(self, term: usize) -> f32 {
-        let ((mantissa_bits, size), code) = (FORMS[term], self.0[term]);
-        let magnitude = (code >> 1 << (23 - mantissa_bits)) + (LEAST / size).to_bits();
-        f32::from_bits(if code < 2 { 0 } else { magnitude } | code << 31)
+    fn of_reference(self) -> f32 {
+        Short::OF_REFERENCE.value(self.0 >> Self::DIRECTION_BITS)
     }
 
-    /// The bits of each, if only some terms are `in_use`.
     #[inline(always)]
-    pub fn bits(in_use: [bool; TERMS]) -> [u32; TERMS] {
-        std::array::from_fn(|term| u32::from(in_use[term]) * (1 + EXPONENT_BITS + FORMS[term].0))
+    pub fn of_direction(self) -> f32 {
+        f32::from_bits(Short::OF_DIRECTION.value(self.0 >> 1).to_bits() | self.0 << 31)
     }
 
     /// The best ones for the columns in which `piece` is not zero, its square, and the square that they leave of it.
+    /// The `reference` is in floats.
     #[inline(always)]
-    pub fn fit<L: Lanes>(piece: &[Words], scratch: &Scratch, lessons: &Lessons) -> (Self, [f32; 2]) {
-        let mut products = products::<L>(piece, &scratch.reference, lessons);
-        let (squares, mut inverses) =
-            (std::array::from_fn::<_, { TERMS + 1 }, _>(|at| products[at][at]), [0.0; TERMS]);
-        // Gaussian elimination leaves of each term what is at right angles to those before it.
-        for term in 0..TERMS {
-            let own = products[term][term];
-            inverses[term] = if own > LEAST_OWN_SHARE * squares[term] { 1.0 / own } else { 0.0 };
-            for row in term + 1..=TERMS {
-                for column in row..=TERMS {
-                    products[row][column] -= products[term][row] * inverses[term] * products[term][column];
-                }
-            }
-        }
-        // Each gain makes up for the rounding of the later ones.
-        let mut gains = Self::default();
-        for term in (0..TERMS).rev() {
-            let mut left = products[term][TERMS];
-            for (later, product) in products[term].iter().enumerate().take(TERMS).skip(term + 1) {
-                left -= gains.of(later) * product;
-            }
-            gains.0[term] = Self::code(term, left * inverses[term]) * u32::from(inverses[term] > 0.0);
-        }
-        (gains, [squares[TERMS], products[TERMS][TERMS]])
-    }
-
-    /// For [`predict`].
-    #[inline(always)]
-    pub fn in_lanes<L: Lanes>(self) -> [L; TERMS] {
-        let mut all = [unsafe { L::splat(0) }; TERMS];
-        for (term, lanes) in all.iter_mut().enumerate() {
-            *lanes = unsafe { L::splat(self.of(term).to_bits()) };
-        }
-        all
+    pub fn fit<L: Lanes>(piece: &[Words], reference: &Table, direction: &Direction) -> (Self, [f32; 2]) {
+        // The piece is x, its reference r and the direction v.
+        let [xx, xr, rr, xv, rv, vv] = products::<L>(piece, reference, &direction.entries);
+        // What is left of them at right angles to the reference, if that is of any use.
+        let per_rr = if xr > 0.0 { 1.0 / rr } else { 0.0 };
+        let (moved, both, own) = (xx - xr * per_rr * xr, xv - xr * per_rr * rv, vv - rv * per_rr * rv);
+        let along = if own > Self::LEAST_OWN_SHARE * vv { both / own } else { 0.0 };
+        let sent = Self(Short::OF_DIRECTION.code(along.abs()) << 1 | u32::from(along < 0.0));
+        // The reference's gain makes up for the other's rounding.
+        let gain = ((xr - sent.of_direction() * rv) * per_rr).max(0.0).abs();
+        (Self(Short::OF_REFERENCE.code(gain) << Self::DIRECTION_BITS | sent.0), [xx, moved - along * both])
     }
 }
 
-/// The prediction of a piece's `at`th vector, whose `reference` is given as floats.
-#[inline(always)]
-pub(super) fn predict<L: Lanes>(reference: L, lessons: &Lessons, at: usize, gains: &[L; TERMS]) -> L {
-    unsafe {
-        let mut sum = reference.mul_floats(gains[0]);
-        for (direction, &gain) in lessons.directions.iter().zip(&gains[1..]) {
-            sum = sum.add_product(L::load(&direction.entries[at]).to_floats(), gain);
-        }
-        sum.to_integers()
+/// [`Gains`] in every lane.
+pub(super) struct Predictor<L>([L; 2]);
+
+impl<L: Lanes> Predictor<L> {
+    #[inline(always)]
+    pub fn new(gains: Gains) -> Self {
+        unsafe { Self([L::splat(gains.of_reference().to_bits()), L::splat(gains.of_direction().to_bits())]) }
+    }
+
+    /// What a reference's floats and a direction's entries predict.
+    #[inline(always)]
+    pub fn predict(&self, reference: L, direction: L) -> L {
+        unsafe { reference.mul_floats(self.0[0]).add_product(direction.to_floats(), self.0[1]).to_integers() }
     }
 }
 
-/// The upper triangle of the products of the terms and then the piece, where that is not zero.
+/// The products of the three with each other, where the piece is not zero.
 #[inline(always)]
-fn products<L: Lanes>(
-    piece: &[Words],
-    reference: &[Words; VECTORS],
-    lessons: &Lessons,
-) -> [[f32; TERMS + 1]; TERMS + 1] {
+fn products<L: Lanes>(piece: &[Words], reference: &Table, direction: &Table) -> [f32; 6] {
     unsafe {
         let zero = L::splat(0);
-        let sums = L::by_register(
+        let [xx, xr, rr, xv, rv, vv] = L::by_register(
             #[inline(always)]
             || {
-                let mut sums = [zero; PRODUCTS];
-                for (at, words) in piece.iter().enumerate().take(VECTORS) {
-                    let (mut all, there) =
-                        ([L::load(words).to_floats(); TERMS + 1], L::load(words).at_least(L::splat(1)));
-                    all[0] = L::select(there, L::load(&reference[at]), zero);
-                    for (term, direction) in all[1..].iter_mut().zip(&lessons.directions) {
-                        *term = L::select(there, L::load(&direction.entries[at]).to_floats(), zero);
-                    }
-                    for row in 0..=TERMS {
-                        for column in row..=TERMS {
-                            sums[place(row, column)] =
-                                sums[place(row, column)].add_product(all[row], all[column]);
-                        }
-                    }
+                let [mut xx, mut xr, mut rr, mut xv, mut rv, mut vv] = [zero; 6];
+                for ((words, r), v) in piece.iter().zip(reference).zip(direction) {
+                    let (x, there) = (L::load(words).to_floats(), L::load(words).at_least(L::splat(1)));
+                    let (r, v) =
+                        (L::select(there, L::load(r), zero), L::select(there, L::load(v).to_floats(), zero));
+                    (xx, xr, rr) = (xx.add_product(x, x), xr.add_product(x, r), rr.add_product(r, r));
+                    (xv, rv, vv) = (xv.add_product(x, v), rv.add_product(r, v), vv.add_product(v, v));
                 }
-                sums
+                [xx, xr, rr, xv, rv, vv]
             },
         );
-        let totals = totals(sums);
-        std::array::from_fn(|row| {
-            std::array::from_fn(|column| f32::from_bits(totals[place(row.min(column), column)]))
-        })
+        // Each step halves the lanes that one sum is spread over, until each has two.
+        let (even, odd) = (halved(halved(xx, rv), halved(rr, rr)), halved(halved(xr, vv), halved(xv, xv)));
+        let twos = halved(even, odd);
+        let totals = halved(twos, twos).words();
+        std::array::from_fn(|at| f32::from_bits(totals[2 * at]))
     }
 }
 
+/// The floats of both in turn, with each one's upper half added to its lower.
 #[inline(always)]
-const fn place(row: usize, column: usize) -> usize {
-    column * (column + 1) / 2 + row
-}
-
-/// The total of each one's floats, side by side. Each step halves the vectors, and the lanes that one sum is spread over.
-#[inline(always)]
-fn totals<L: Lanes>(sums: [L; PRODUCTS]) -> Words {
+fn halved<L: Lanes>(first: L, second: L) -> L {
     unsafe {
-        let mut all = [L::splat(0); LANES];
-        all[..PRODUCTS].copy_from_slice(&sums);
-        for half in [8, 4, 2, 1] {
-            for at in 0..half {
-                let [low, high] = all[at].interleave(all[at + half]);
-                all[at] = low.add_floats(high);
-            }
-        }
-        all[0].words()
-    }
-}
-
-impl<L: Lanes> Stack<'_, L> {
-    /// Each gain has a lane.
-    #[inline(always)]
-    pub fn push_gains(&mut self, gains: Gains, bits: [u32; TERMS]) {
-        self.push(first(gains.0), first(bits));
-    }
-
-    #[inline(always)]
-    pub fn pop_gains(&mut self, bits: [u32; TERMS]) -> Gains {
-        let words = unsafe { self.pop(first(bits)).words() };
-        Gains(std::array::from_fn(|term| words[term]))
-    }
-}
-
-/// These in the first lanes, and zero in the others.
-#[inline(always)]
-fn first<L: Lanes>(words: [u32; TERMS]) -> L {
-    unsafe {
-        let mut lanes = L::splat(0);
-        for (lane, word) in words.into_iter().enumerate() {
-            lanes = L::select(L::mask(1 << lane), L::splat(word), lanes);
-        }
-        lanes
+        let [lower, upper] = first.interleave(second);
+        lower.add_floats(upper)
     }
 }

@@ -3,6 +3,7 @@
 //! SAFETY, of every block in this file: it is inlined into a kernel whose lanes are `L`.
 
 use super::piece::Extent;
+use super::stack::ones;
 use super::{Masks, PIECE, Reference, VECTORS};
 use crate::isa::Prefetcher;
 use crate::lanes::{Bytes, LANES, Lanes, Words};
@@ -45,14 +46,16 @@ impl<'a> Remembered<'a> {
         unsafe { L::widen(&self.vectors[vector]).sub(L::splat(self.zero as u32)) }
     }
 
-    /// The wanted columns in which it is not zero.
+    /// The columns in which it is not zero.
     #[inline(always)]
-    pub fn expected<L: Lanes>(&self, wanted: &Masks) -> Masks {
+    pub fn nonzero<L: Lanes>(&self) -> Masks {
         let mut masks = [0; VECTORS];
-        for (mask, bytes) in masks.iter_mut().zip(self.vectors) {
-            *mask = unsafe { L::differing(bytes, self.zero) };
+        for (at, mask) in masks.iter_mut().enumerate() {
+            if let Some(bytes) = self.vectors.get(at) {
+                *mask = unsafe { L::differing(bytes, self.zero) };
+            }
         }
-        std::array::from_fn(|at| masks[at] & wanted[at])
+        masks
     }
 
     /// Makes `piece` the reference. What is not zero stays so.
@@ -62,7 +65,7 @@ impl<'a> Remembered<'a> {
         let (zero, greatest) = if signed { (0, 127.0) } else { (i8::MIN, 255.0) };
         rest[0] = zero;
         unsafe {
-            let (one, factor) = (L::splat(1), L::splat((greatest / peak.max(1) as f32).to_bits()));
+            let (one, factor) = (ones::<L>(), L::splat((greatest / peak.max(1) as f32).to_bits()));
             for (words, bytes) in piece.iter().zip(entries.as_chunks_mut().0) {
                 let x = L::load(words);
                 let rounded = x.to_floats().mul_floats(factor).to_integers();

@@ -21,8 +21,14 @@ pub(super) fn in_first<L: Lanes>(lanes: usize, bits: u32) -> L {
     unsafe { lane_numbers::<L>().sub(L::splat(lanes as u32)).signs().and(L::splat(bits)) }
 }
 
+/// One in every lane. If the compiler knows that, it makes three instructions of choosing between these and zeros.
 #[inline(always)]
-pub(super) fn lane_numbers<L: Lanes>() -> L {
+pub(super) fn ones<L: Lanes>() -> L {
+    unsafe { L::splat(std::hint::black_box(1)) }
+}
+
+#[inline(always)]
+fn lane_numbers<L: Lanes>() -> L {
     unsafe { L::load(&std::array::from_fn(|lane| lane as u32)) }
 }
 

@@ -77,6 +77,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [delta-coding](delta-coding.md): a partial sum as its difference from the layer before.
 - [cheaper-codes](cheaper-codes.md): a frame's direction, Rice's code, and why delta coding was off.
 - [coded-totals](coded-totals.md): mirrors' totals and wanted columns as differences, three precisions on 11 machines, scaling to 32, and what hosts steal.
+- [near-the-entropy](near-the-entropy.md): a level for each column, the usual zeros, and how little an ideal coder would save beyond them.
 - [first-round-of-speed](first-round-of-speed.md): the fused passes, the flow, the codes and the mirrors, timed together on a quiet host and on 11 machines.
 - [gathers-at-full-size](gathers-at-full-size.md): a profile of the whole job, the floor of the gathers, and prefetching and threads that gave nothing.
 - [second-round-of-speed](second-round-of-speed.md): passes, scales and hand-offs, timed together on a quiet host.

@@ -1,7 +1,7 @@
 # A sum as its difference from the layer before
 
 **Decision.** Where links set the pace and layers resemble each other, a partial sum travels as its difference from the same sum in the
-layer before (`kernels/src/packing/delta.rs`). Both ends keep that in 8 bits. It costs about one matrix of memory, so the planner decides.
+layer before (`kernels/src/packing/`). Both ends keep that in 8 bits. It costs about one matrix of memory, so the planner decides.
 
 **It saves a tenth to a third of the bytes. That gains time on slow links, and loses it on fast ones.** The first three rows are the stand-in job on 11 real
 machines of 4 cores, from trained weights. The last two are a twentieth of it from new weights, on a busy host whose loopback was capped. Hashes were equal.

@@ -644,23 +644,28 @@ mod tests {
         assert!(together + rows.len() < alone, "{together} bits against {alone}");
     }
 
-    #[test]
-    fn a_flipped_bit_that_spreads_by_the_direction_is_noticed() {
-        let ([before, rows], isa) = (moving_rows(40, 64, 1e2), Isa::chosen());
-        let mut references = vec![0; 40 * reference_bytes(64)];
-        against(isa, &before, 64, &mut references, 40);
-        let frame = against(isa, &rows, 64, &mut references.clone(), 40);
+    /// The `rows` have 64 columns.
+    fn assert_flips_are_noticed_or_stay_in_a_row(frame: &[u32], rows: &[i32], references: &[i8]) {
         for bit in 0..32 * (frame.len() - 2) {
-            let mut damaged = frame.clone();
+            let mut damaged = frame.to_vec();
             damaged[bit / 32] ^= 1 << (bit % 32);
-            if let Some(found) = read_against(isa, &mut damaged, 64, &mut references.clone()) {
+            if let Some(found) = read_against(Isa::chosen(), &mut damaged, 64, &mut references.to_vec()) {
                 let wrong_rows = found.chunks(64).zip(rows.chunks(64)).filter(|(found, row)| found != row);
                 assert!(wrong_rows.count() <= 1, "bit {bit}");
             }
         }
     }
 
-    /// Rows that nothing predicts, about `size` large. A column's values are `shrunk` by some bits, and are there with some `chance`.
+    #[test]
+    fn a_flipped_bit_that_spreads_by_the_direction_is_noticed() {
+        let ([before, rows], isa) = (moving_rows(40, 64, 1e2), Isa::chosen());
+        let mut references = vec![0; 40 * reference_bytes(64)];
+        against(isa, &before, 64, &mut references, 40);
+        let frame = against(isa, &rows, 64, &mut references.clone(), 40);
+        assert_flips_are_noticed_or_stay_in_a_row(&frame, &rows, &references);
+    }
+
+    /// Rows that nothing predicts, about `size` large. Each `column` is shrunk by some bits, and is there with some chance.
     fn uneven_rows(rows: usize, width: usize, size: f32, column: impl Fn(usize) -> (i32, f32)) -> Vec<i32> {
         let [first, second, dice] = [1, 2, 3].map(|seed| test_numbers(seed, rows * width));
         let value = |at: usize| {
@@ -712,14 +717,7 @@ mod tests {
         let frame = against(isa, &rows, 64, &mut references.clone(), 80);
         let learned = unpacker(isa, &mut frame.clone()).0.learning.of(0, 4).clone();
         assert!(learned.levels.is_some() && learned.usual.is_some());
-        for bit in 0..32 * (frame.len() - 2) {
-            let mut damaged = frame.clone();
-            damaged[bit / 32] ^= 1 << (bit % 32);
-            if let Some(found) = read_against(isa, &mut damaged, 64, &mut references.clone()) {
-                let wrong_rows = found.chunks(64).zip(rows.chunks(64)).filter(|(found, row)| found != row);
-                assert!(wrong_rows.count() <= 1, "bit {bit}");
-            }
-        }
+        assert_flips_are_noticed_or_stay_in_a_row(&frame, &rows, &references);
     }
 
     #[test]

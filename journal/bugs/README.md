@@ -569,6 +569,7 @@ Those that are still open are also in the [known issues](../../README.md#known-i
 
 ## A study's second run
 
+- [S1: First weights were matched by position](weights-by-position.md)
 - [S2: `to_pyg()` knew the run's graph by its count of edges](to-pyg-guesses-the-graph.md)
 - [S3: Pairs that were labelled 0 became true pairs](measured-negatives-become-pairs.md)
 - [S4: New partners were edges already](partners-are-edges.md)

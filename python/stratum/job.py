@@ -127,6 +127,8 @@ class Job:
     """Has neighbours that tie for a maximum always share its gradient, at a cost in traffic."""
     dataset_seal: str | None = None
     """The seal that import printed. A dataset with any other is refused."""
+    weights_by_position: bool = False
+    """Starts from an export, or from `to_pyg()`'s module, even if it was made for other names."""
 
     def __post_init__(self) -> None:
         local(self.run, "run")
@@ -192,7 +194,7 @@ class Job:
         from_run: PathLike | None,
         restores: bool,
     ) -> tuple[TracedModel, dict[str, Any]]:
-        from stratum.tracing import copying, guard, inputs, model, optimizer
+        from stratum.tracing import copying, guard, inputs, model, optimizer, origins
 
         meta = json.loads(execute("describe", self._dataset_location()))
         meta = model.with_kinds(network, self._dataset_location(), meta)
@@ -228,6 +230,10 @@ class Job:
             takes_areas="roc_auc" in metrics or "average_precision" in metrics,
         )
         traced = model.trace(network, self._dataset_location(), meta, learning)
+        if inherited := origins.listed(network):
+            traced = dataclasses.replace(
+                traced, operations=traced.operations | {"origins": inherited}
+            )
         decoder = self.decoder or ("distmult" if graph.has_pair_types else "dot")
         if learning.scheduler and decoder != "dot" and "scorer" not in traced.operations:
             return traced, optimizer.with_decoder(learning.table, self.optimizer, self.scheduler)
@@ -238,11 +244,12 @@ class Job:
         path.parent.mkdir(parents=True, exist_ok=True)
         has_decoder = isinstance(model, TracedModel) and "scorer" in model.operations
         backup = {"backup": self.training.backup and located(self.training.backup)}
+        choices = {"decoder": self.decoder, "weights_by_position": self.weights_by_position or None}
         tables = {
             "dataset": self._dataset_location(),
             "dataset_seal": self.dataset_seal,
             "run": local(self.run, "run"),
-            "model": model.table(path) | {"decoder": self.decoder},
+            "model": model.table(path) | choices,
             "optimizer": optimizer,
             "training": (_OWN_DECODER if has_decoder else {}) | _plain(self.training) | backup,
             "cluster": self.cluster,

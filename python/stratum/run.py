@@ -163,9 +163,14 @@ class Run:
 
     def weights(self, epoch: Which = "latest") -> dict[str, NDArray[np.float32]]:
         """An epoch's `state_dict`, as numpy arrays."""
+        return self._exported(epoch)[0]
+
+    def _exported(self, epoch: Which) -> tuple[dict[str, NDArray[np.float32]], str]:
+        """The same, and which names the weights were made for."""
         with tempfile.TemporaryDirectory() as folder:
             self.export(out := Path(folder, "weights.safetensors"), epoch)
-            return safetensors.numpy.load_file(out)
+            with safetensors.safe_open(out, "np") as file:
+                return safetensors.numpy.load_file(out), file.metadata()["stratum"]
 
     def to_pyg(
         self,
@@ -191,9 +196,9 @@ class Run:
         import torch
 
         from stratum import pyg
-        from stratum.tracing import copying
+        from stratum.tracing import copying, origins
 
-        epoch, weights = self._read(epoch, self.weights)
+        epoch, (weights, origin) = self._read(epoch, self._exported)
         state = {name: torch.tensor(array) for name, array in weights.items()}
         dataset, job = self._recorded("dataset"), self._recorded("job")
         dataset |= kinds_of(self._operations(job))
@@ -217,11 +222,15 @@ class Run:
                 model, *sizes, weighted=dataset["weighted"], links="pairs" in dataset
             )
         steps = epoch * job["training"]["batches_per_epoch"]
+        program = self._operations(job)
         if module is not None:
-            return copying.of_given(module, dataset, state, steps, self._operations(job))
-        if not hasattr(self.model, "named_parameters"):
+            trained = copying.of_given(module, dataset, state, steps, program)
+        elif hasattr(self.model, "named_parameters"):
+            trained = copying.of_own(self.model, dataset, state, steps, program, self.path)
+        else:
             raise BadInputError(f"{self.path} {copying.ANOTHER_MODULE}")
-        return copying.of_own(self.model, dataset, state, steps, self._operations(job), self.path)
+        origins.mark(trained, origin)
+        return trained
 
     def predict(
         self,

@@ -11,13 +11,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use stratum_base::timeouts::{POLL, STALL_DEADLINE, STORE_SCAN};
 use stratum_base::{BadInput, Corrupt, bad_input, warn};
+use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk::{self, Folder, store_at};
 use stratum_cluster::net::Query;
 use stratum_cluster::process::background;
-use stratum_cluster::run_folder::{ALIASES, RAY};
+use stratum_cluster::run_folder::{ALIASES, DATASET, NAMES, RAY, RunFolder};
 use stratum_job::Launcher;
 use stratum_launcher::search_ray_hosts;
-use stratum_model::shard::Snapshot;
+use stratum_model::shard::{Origin, Snapshot};
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
 use stratum_protocol::store::{Contents, Manifest, Store, shard_path};
 use stratum_protocol::{CommitLog, Epoch, Machine, Pieces, Record, Source, listed};
@@ -46,9 +47,23 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
         Some(assignment) => assignment.subject.model.aliases.clone(),
         None => archive.folder.read(ALIASES)?.unwrap_or_default(),
     };
-    disk::replace_durably(out, |draft| Snapshot::open(&paths)?.export(&File::create(draft)?, &aliases))
-        .with_context(|| format!("cannot write {}", out.display()))?;
+    let origin = origin_of(&archive.folder, archive.assignment.as_ref().map(|it| &it.subject));
+    disk::replace_durably(out, |draft| {
+        Snapshot::open(&paths)?.export(&File::create(draft)?, &aliases, &origin)
+    })
+    .with_context(|| format!("cannot write {}", out.display()))?;
     Ok(manifest.epoch)
+}
+
+/// What the weights of the run in `folder` were made for. A reference has no `subject`.
+pub fn origin_of(folder: &RunFolder, subject: Option<&Subject>) -> Origin {
+    // A record that is damaged costs an export only its names.
+    let recorded = || {
+        let names: serde_json::Value = folder.read(NAMES).ok()??;
+        serde_json::from_value(names.get("sha256")?.clone()).ok()
+    };
+    let dataset = subject.map(|it| it.dataset.clone()).or_else(|| folder.read(DATASET).ok()?);
+    Origin::new(dataset.as_ref(), subject.and_then(|it| it.name_digests.clone()).or_else(recorded))
 }
 
 /// Short epochs are removed sooner than they can be asked for. It then takes the newest copy first, and sees afterwards

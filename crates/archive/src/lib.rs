@@ -46,7 +46,7 @@ use stratum_wire::Credentials;
 
 use self::backup::{Backup, Outdated, is_backup};
 pub use self::export::export;
-pub use self::export::{digest_of, latest_saved, record_of};
+pub use self::export::{digest_of, latest_saved, origin_of, record_of};
 pub use self::in_place::HeldShard;
 pub use self::keep::{Collected, Collection, mend_kept, records_from};
 pub use self::last_trainer::note_trainer;

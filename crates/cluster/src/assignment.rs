@@ -139,9 +139,10 @@ pub fn training(job: &Job) -> Training {
     Training { cadence: job.training.cadence(), patience, best_by_score, keep, recompute_every, inherited: 0 }
 }
 
-/// Identifies the job's file of initial weights as it is now, if it names one that can be read.
+/// Identifies the job's file of initial weights as it is now, if it names one that can be read. An epoch that a later
+/// version exports again is the same.
 pub fn checksum_of_initial_weights(job: &Job) -> Option<Checksum> {
-    stratum_base::input::open_plain(job.model.initial_weights.as_ref()?).and_then(Checksum::of_stream).ok()
+    shard::without_origin(job.model.initial_weights.as_ref()?).and_then(Checksum::of_stream).ok()
 }
 
 fn edition_of(job: &Job) -> Option<u32> {
@@ -371,7 +372,7 @@ impl Subject {
         let Job { model, optimizer, training, .. } = &self.job;
         json!({
             "dataset": format!("fingerprint {}", self.dataset.fingerprint),
-            "model": ModelSpec { graph: None, initial_weights: None, ..model.clone() },
+            "model": ModelSpec { graph: None, initial_weights: None, weights_by_position: false, ..model.clone() },
             "optimizer": optimizer,
             "training": {
                 "batches_per_epoch": training.batches_per_epoch,

@@ -34,6 +34,9 @@ pub struct ModelSpec {
     pub initial_weights: Option<PathBuf>,
     /// The parameters, or starts of their names, that are taken from that file. Left out: all.
     pub initial_weights_for: Option<Vec<String>>,
+    /// Takes them even if they were made for other ids, classes, kinds, types or columns than the dataset's.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub weights_by_position: bool,
 }
 
 impl Default for ModelSpec {
@@ -50,6 +53,7 @@ impl Default for ModelSpec {
             graph: None,
             initial_weights: None,
             initial_weights_for: None,
+            weights_by_position: false,
         }
     }
 }

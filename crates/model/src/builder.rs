@@ -32,6 +32,7 @@ impl Builder {
             decoder: None,
             scorer: Vec::new(),
             kinds: serde::de::IgnoredAny,
+            origins: Default::default(),
             edition: serde::de::IgnoredAny,
             aliases: Default::default(),
             signature: String::new(),

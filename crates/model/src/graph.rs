@@ -148,6 +148,9 @@ pub struct Model {
     /// Which edition of the tracer wrote it, which only that reads too.
     #[serde(default, skip_serializing)]
     pub edition: serde::de::IgnoredAny,
+    /// Which runs a traced module's weights came from, which only a new run reads.
+    #[serde(default, skip_serializing)]
+    pub origins: serde::de::IgnoredAny,
     /// The further keys that shared parameters have in the module's `state_dict`, each with the parameter's name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub aliases: BTreeMap<String, String>,

@@ -105,6 +105,8 @@ pub(crate) struct TensorFile {
     /// In the order of their names.
     pub tensors: Vec<Tensor>,
     pub note: Option<String>,
+    /// As in a file that was written here without a note. Others write no metadata then.
+    pub has_empty_metadata: bool,
     /// The most numbers that are read at once.
     pub piece_entries: usize,
     bytes: Box<dyn ShardBytes>,
@@ -130,7 +132,7 @@ impl TensorFile {
         // The header is parsed as it is read, so a damaged length allocates nothing.
         let mut header =
             serde_json::Deserializer::from_reader(BufReader::new(Within(&*bytes, 8..data_start)));
-        let (mut tensors, note) = header.deserialize_map(Header)?;
+        let (mut tensors, metadata) = header.deserialize_map(Header)?;
         header.end()?;
 
         tensors.sort_unstable_by_key(|tensor| (tensor.span.start, tensor.span.end));
@@ -141,7 +143,9 @@ impl TensorFile {
         let fills = |end: usize| size.is_none_or(|size| end as u64 == size - data_start);
         ensure!(end.is_some_and(fills), "its size disagrees with its header");
         tensors.sort_unstable_by(|a, b| a.name.cmp(&b.name));
-        Ok(Self { tensors, note, piece_entries: PIECE_ENTRIES, bytes, data_start })
+        let has_empty_metadata = metadata.as_ref().is_some_and(BTreeMap::is_empty);
+        let note = metadata.and_then(|mut all| all.remove(NOTE));
+        Ok(Self { tensors, note, has_empty_metadata, piece_entries: PIECE_ENTRIES, bytes, data_start })
     }
 
     /// The place of a tensor in `tensors`.
@@ -197,30 +201,49 @@ impl TensorFile {
     }
 }
 
-/// Parses a header into its tensors and its note.
+/// Parses a header into its tensors and its metadata.
 struct Header;
 
 impl<'de> Visitor<'de> for Header {
-    type Value = (Vec<Tensor>, Option<String>);
+    type Value = (Vec<Tensor>, Option<BTreeMap<String, String>>);
 
     fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         f.write_str("a safetensors header")
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        let (mut tensors, mut note) = (Vec::new(), None);
+        let (mut tensors, mut metadata) = (Vec::new(), None);
         while let Some(name) = map.next_key::<String>()? {
             if name == METADATA {
-                note = map
-                    .next_value::<Option<BTreeMap<String, String>>>()?
-                    .and_then(|mut all| all.remove(NOTE));
+                metadata = map.next_value()?;
             } else {
                 let TensorInfo { dtype, shape, data_offsets: (start, end) } = map.next_value()?;
                 tensors.push(Tensor { name, dtype, shape, span: start..end });
             }
         }
-        Ok((tensors, note))
+        Ok((tensors, metadata))
     }
+}
+
+/// The bytes of a `file` as [`write`] would have made it without its note. Any other file's are its own.
+pub(crate) fn without_note(file: File) -> io::Result<impl Read> {
+    let mut header = Vec::new();
+    let parsed = TensorFile::parse(Some(file.metadata()?.len()), Box::new(file.try_clone()?));
+    if let Ok(TensorFile { note: Some(note), data_start, .. }) = parsed {
+        (&file).take(data_start).read_to_end(&mut header)?;
+        if let Some(rest) = header[8..].strip_prefix(opening(Some(&note))?.as_bytes()) {
+            let mut text = [opening(None)?.as_bytes(), rest.trim_ascii_end()].concat();
+            text.resize(text.len().next_multiple_of(8), b' ');
+            header = [&(text.len() as u64).to_le_bytes()[..], &text].concat();
+        }
+    }
+    Ok(io::Cursor::new(header).chain(file))
+}
+
+/// A header up to its first tensor.
+fn opening(note: Option<&str>) -> serde_json::Result<String> {
+    let metadata = BTreeMap::from_iter(note.map(|note| (NOTE, note)));
+    Ok(format!("{{\"{METADATA}\":{}", serde_json::to_string(&metadata)?))
 }
 
 /// Writes tensors at the end of `file`, without syncing it. Each has a name, a shape, and what `stream` makes it from.
@@ -233,8 +256,7 @@ pub(crate) fn write<T>(
     let (mut out, mut end) = (BufWriter::with_capacity(4 * PIECE_ENTRIES, file), 0);
     let start = out.stream_position()?;
     out.write_all(&[0; 8])?;
-    let metadata = BTreeMap::from_iter(note.map(|note| (NOTE, note)));
-    write!(out, "{{\"{METADATA}\":{}", serde_json::to_string(&metadata)?)?;
+    out.write_all(opening(note)?.as_bytes())?;
     for (name, shape, _) in tensors {
         let data_offsets = (end, end + 4 * shape.iter().product::<usize>());
         let info = TensorInfo { dtype: dtype_of(name), shape: shape.clone(), data_offsets };

@@ -10,6 +10,7 @@ mod counting;
 mod cut_off;
 mod elected;
 mod give_back;
+mod given;
 mod ids;
 mod initial;
 mod losses;

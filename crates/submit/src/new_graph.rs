@@ -47,6 +47,8 @@ pub(super) fn predict_on(
             kind: "custom".into(),
             graph: Some(graph),
             initial_weights: Some(weights),
+            // Its names have been checked, by rules of their own.
+            weights_by_position: true,
             ..ModelSpec::default()
         },
         optimizer: Default::default(),

@@ -25,6 +25,7 @@ use stratum_cluster::disk;
 use stratum_cluster::net::Query;
 use stratum_cluster::parts::{Filling, Index, PARTS, Part, UNFINISHED, read_receipt};
 use stratum_graph::{Dataset, IDS_FILE};
+use stratum_model::shard::Origin;
 use stratum_protocol::{Epoch, Machine};
 use stratum_supply::Need;
 use tempfile::TempDir;
@@ -54,6 +55,7 @@ pub(crate) struct Parts {
     index: Index,
     dataset: Dataset,
     aliases: BTreeMap<String, String>,
+    origin: Origin,
     scratch: TempDir,
 }
 
@@ -83,6 +85,7 @@ impl Parts {
             filling,
             next,
             index: Index::default(),
+            origin: Origin::new(Some(dataset.meta()), Some(dataset.name_digests()?.clone())),
             dataset,
             aliases: subject.model.aliases,
             scratch: disk::scratch_in(run, ".parts-")?,
@@ -217,7 +220,7 @@ fn export_shards(mut parts: Parts, mut shards: Vec<HeldShard>) -> Result<Epoch> 
     }
     let export_replicated = |shards: &[HeldShard]| {
         let (snapshot, file) = (HeldShard::snapshot(shards)?, tempfile::tempfile_in(parts.scratch.path())?);
-        snapshot.export_replicated(&file, &parts.aliases).map(|()| (snapshot, file))
+        snapshot.export_replicated(&file, &parts.aliases, &parts.origin).map(|()| (snapshot, file))
     };
     let epoch = shards[0].epoch;
     let failed = || format!("cannot export epoch {epoch} in parts; see `stratum verify`, and try again");

@@ -10,7 +10,7 @@ use stratum_cluster::assignment::{Inherited, Subject, training};
 use stratum_cluster::disk::{self, Folder, store_at};
 use stratum_cluster::events::{Event, Log, scores};
 use stratum_cluster::run_folder::{
-    ALIASES, ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, REFERENCE_MACHINE, RunFolder,
+    ALIASES, ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, NAMES, REFERENCE_MACHINE, RunFolder,
 };
 use stratum_job::{ClusterSpec, Job};
 use stratum_model::{Model, Reference, shard};
@@ -18,6 +18,8 @@ use stratum_protocol::store::{Checksum, Manifest, Store, shard_path};
 use stratum_protocol::{CommitLog, Epoch, Facts, Record, Training};
 use stratum_supply::Need;
 
+use crate::given::check_names_of_weights;
+use crate::names::Names;
 use crate::train::origin::{came_from, predecessor};
 
 /// Trains `job` in this process, into `dir`, and returns its commit log. It starts at epoch 0, or goes on `from` a run.
@@ -37,6 +39,10 @@ pub fn train_alone(
     }
     let predecessor =
         from.map(|old| predecessor(old, shared_epoch(old, inherited), &subject, &dataset)).transpose()?;
+    if from.is_none() {
+        subject.check_initial_weights()?;
+        check_names_of_weights(job, &subject.model, &dataset)?;
+    }
     let model = subject.model;
     check_memory(Reference::least_memory_bytes(&model, &job.training, dataset.meta()))?;
     // Set beside a run's results, a reference can show what was done to a dataset, so it still trains.
@@ -59,6 +65,7 @@ pub fn train_alone(
     let cluster = ClusterSpec { copies: Some(1), ..ClusterSpec::default() };
     folder.write_durably(JOB, &Job { cluster, ..job.clone() })?;
     folder.write_durably(DATASET, dataset.meta())?;
+    folder.write_durably(NAMES, &Names::of(&dataset)?)?;
     if !model.aliases.is_empty() || folder.path(ALIASES).try_exists()? {
         folder.write_durably(ALIASES, &model.aliases)?;
     }

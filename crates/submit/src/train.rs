@@ -37,6 +37,7 @@ use crate::backup::{self, Backups};
 use crate::checks::Checks;
 use crate::counting::{ClusterGraph, need_to_plan};
 use crate::give_back::{leave_earlier_machines, stop_stranded};
+use crate::given::check_names_of_weights;
 use crate::machines::{check_machines, emulated_machines, plan};
 use crate::names::{check_names, record_names};
 use crate::replan::{Replanned, Replanner};
@@ -104,6 +105,10 @@ fn train_under(
     match folder.filling()?.filter(|_| restored.is_none()) {
         Some(Filling::From(_)) if recovery.from.is_some() => {}
         unfinished => unfinished.map_or(Ok(()), |it| Err(it.refusal(&folder)))?,
+    }
+    let takes_first_weights = restored.is_none() && recovery.from.is_none() && subject.inherited.is_none();
+    if takes_first_weights && !folder.path(ASSIGNMENT).try_exists()? {
+        check_names_of_weights(job, &subject.model, &dataset)?;
     }
     // A folder that has credentials and no run may be for one whose machines are at work, and only they can tell.
     let is_new = !has_begun && restored.is_none();

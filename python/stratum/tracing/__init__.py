@@ -18,7 +18,7 @@ Read from the bottom up:
 - `decoders.py` looks for a link decoder of the module's own.
 - `guard.py` holds the result against torch, on the small graph of `piece.py`.
 - `callbacks.py` notices an `on_epoch` that changes what was traced, or with `weights.py` a weight.
-- `copying.py` and `prepared.py` make a run's weights a module again.
+- `copying.py` and `prepared.py` make a run's weights a module again, which `origins.py` marks.
 
 What is not understood exactly is refused, and `refusal.py` finds the user's line.
 """

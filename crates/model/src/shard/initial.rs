@@ -1,6 +1,6 @@
 //! Epoch 0, which is made a piece at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Seek;
 use std::ops::Range;
@@ -137,6 +137,13 @@ enum Source<'a> {
     First(Param),
     Zeros(usize),
     Data(&'a [f32]),
+}
+
+/// The names of the parameters that are taken from the job's `initial_weights`.
+pub fn given_parameters(model: &Model, job: &Job) -> Result<BTreeSet<String>> {
+    let file = job.model.initial_weights.as_deref().map(TensorFile::open).transpose()?;
+    let given = model.parameters.iter().filter(|it| it.is_given_by(&job.model)).map(|it| it.name.clone());
+    Ok(given.filter(|name| file.as_ref().is_some_and(|it| it.find(name).is_some())).collect())
 }
 
 /// The whole model's state at epoch 0.

@@ -7,6 +7,7 @@
 mod excerpt;
 mod index;
 mod initial;
+mod origin;
 mod rows;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,8 @@ use sha2::{Digest, Sha256};
 use stratum_base::Corrupt;
 
 pub use self::excerpt::{Selection, excerpts};
-pub use self::initial::{Initial, initial_state, write_initial};
+pub use self::initial::{Initial, given_parameters, initial_state, write_initial};
+pub use self::origin::{Numbered, Origin, exported_sha256, without_origin};
 pub use self::rows::TableRows;
 use self::rows::{Parts, RowReader, is_part};
 use crate::graph::Model;
@@ -236,13 +238,18 @@ impl Snapshot {
     }
 
     /// Writes them to an empty file, as safetensors. Shared ones come under their [`Model::aliases`] too.
-    pub fn export(&self, file: &File, aliases: &BTreeMap<String, String>) -> Result<()> {
-        self.write(file, aliases, |_| true)
+    pub fn export(&self, file: &File, aliases: &BTreeMap<String, String>, origin: &Origin) -> Result<()> {
+        self.write(file, aliases, origin, |_| true)
     }
 
     /// The same without the tables.
-    pub fn export_replicated(&self, file: &File, aliases: &BTreeMap<String, String>) -> Result<()> {
-        self.write(file, aliases, |name| !is_part(name))
+    pub fn export_replicated(
+        &self,
+        file: &File,
+        aliases: &BTreeMap<String, String>,
+        origin: &Origin,
+    ) -> Result<()> {
+        self.write(file, aliases, origin, |name| !is_part(name))
     }
 
     /// Each table's name, the vertices that it has rows of, and the shards that have those.
@@ -257,13 +264,15 @@ impl Snapshot {
         &self,
         file: &File,
         aliases: &BTreeMap<String, String>,
+        origin: &Origin,
         is_wanted: impl Fn(&str) -> bool,
     ) -> Result<()> {
         let again = aliases.iter().filter_map(|(alias, name)| Some((alias, self.newest.get(name)?)));
         let wanted =
             BTreeMap::from_iter(again.chain(&self.newest)).into_iter().filter(|(_, name)| is_wanted(name));
         let tensors = wanted.map(|(exported, name)| (exported.clone(), self.shape(name), name));
-        tensor_file::write(file, None, &Vec::from_iter(tensors), |name, sink| self.stream(name, sink))
+        let note = serde_json::to_string(origin)?;
+        tensor_file::write(file, Some(&note), &Vec::from_iter(tensors), |name, sink| self.stream(name, sink))
     }
 
     /// The rows of a table that are no padding.
@@ -452,7 +461,7 @@ mod tests {
         let snapshot = |job: &Job| {
             write_initial(&path, &model, job).and_then(|()| Snapshot::open(std::slice::from_ref(&path)))
         };
-        snapshot(&job)?.export(&File::create(&exported)?, &BTreeMap::new())?;
+        snapshot(&job)?.export(&File::create(&exported)?, &BTreeMap::new(), &Origin::default())?;
         let rows = read_exported(&exported, &model.parameters[table.0].name)?;
         assert_eq!(rows, Weights::random(&model, job.training.seed)[table][300 * 70..340 * 70]);
 

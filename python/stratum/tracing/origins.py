@@ -1,0 +1,60 @@
+"""Which run a module's weights came from, so that a new run can hold them to that run's names.
+
+Each part of what `to_pyg()` returns keeps that, with a sample of its weights. So it lasts through
+copying, pickling and use within another module, and a weight that is drawn anew is free of it.
+"""
+
+import json
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import torch
+from torch.nn import Module
+
+from stratum.tracing.module import state_of
+
+_ATTRIBUTE = "_stratum_origin"
+_SAMPLED = 4096
+# Fresh numbers correlate with the old ones by so many standard deviations once in three million.
+_DEVIATIONS = 5
+
+
+def mark(module: Module, origin: str) -> None:
+    """Notes that the module's weights are of the export that has that `origin`."""
+    for part in module.modules():
+        if samples := {name: _sample(it).tobytes() for name, it in _own_tensors(part)}:
+            vars(part)[_ATTRIBUTE] = origin, samples
+
+
+def listed(module: Module) -> list[dict[str, Any]]:
+    """Each origin of the module's weights, with the parameters that still have it."""
+    names, found = {id(it): name for name, it in state_of(module).items()}, defaultdict(set)
+    for part in module.modules():
+        origin, samples = vars(part).get(_ATTRIBUTE, ("", {}))
+        for name, tensor in _own_tensors(part):
+            if name in samples and _descends(_sample(tensor), np.frombuffer(samples[name], "f4")):
+                found[origin].add(names[id(tensor)])
+    return [{"origin": json.loads(it), "parameters": sorted(found[it])} for it in sorted(found)]
+
+
+def _own_tensors(part: Module) -> Iterator[tuple[str, torch.Tensor]]:
+    tensors = [*part.named_parameters(recurse=False), *part.named_buffers(recurse=False)]
+    for name, it in tensors:
+        is_plain = not (torch.nn.parameter.is_lazy(it) or it.is_meta) and it.layout == torch.strided
+        if is_plain and it.is_floating_point() and it.numel():
+            yield name, it
+
+
+def _sample(tensor: torch.Tensor) -> np.ndarray[Any, Any]:
+    places = np.random.default_rng(0).choice(tensor.numel(), min(tensor.numel(), _SAMPLED), False)
+    return tensor.detach().flatten()[torch.from_numpy(places)].float().cpu().numpy()
+
+
+def _descends(now: np.ndarray[Any, Any], then: np.ndarray[Any, Any]) -> bool:
+    """Whether a weight is as it was, or has only been rounded or trained on since."""
+    if now.shape != then.shape or not (now.std() > 0 and then.std() > 0):
+        return False
+    is_related = np.corrcoef(now, then)[0, 1] > max(_DEVIATIONS / np.sqrt(len(now)), 0.2)
+    return bool(is_related or np.allclose(now, then, rtol=0.01, atol=0))

@@ -88,15 +88,15 @@ class BareLinks:
         results = self.hosts.gather(result | {"received": list(received.items())})
         return [it for it in results if it["received"]]
 
-    def free(self, groups: list[list[int]]) -> list[dict]:
-        with self.linked(groups) as links:
+    def free(self, group: list[int]) -> list[dict]:
+        with self.linked([group]) as links:
             both_ways(links, math.inf, WARM_UP_SECONDS)
             return self.timed(lambda: both_ways(links, math.inf, self.seconds))
 
-    def in_step(self, group: list[int], round_bytes: int) -> list[dict]:
-        """`round_bytes` are what all hosts together send in a round."""
-        quota = max(1, round_bytes // max(1, len(group) * (len(group) - 1)))
-        with self.linked([group]) as links:
+    def in_step(self, groups: list[list[int]], host_bytes: int) -> list[dict]:
+        """`host_bytes` are what each host sends in a round."""
+        with self.linked(groups) as links:
+            quota = math.ceil(host_bytes / max(1, len(links)))
 
             def rounds(count: int) -> Counter[int]:
                 return sum(
@@ -106,20 +106,20 @@ class BareLinks:
             first = max((it["seconds"] for it in self.timed(lambda: rounds(1))), default=1)
             return self.timed(lambda: rounds(max(2, round(self.seconds / max(first, 0.01)))))
 
-    def survey(self, group: list[int], round_bytes: int) -> dict[str, list[dict]]:
+    def survey(self, group: list[int], host_bytes: int) -> dict[str, list[dict]]:
         """Tests that tell whether the slowest machines or the network set the rate."""
-        free = self.free([group])
-        rates, half = own_rates(free), len(group) // 2
-        ranked, kept = sorted(group, key=lambda it: rates.get(it, 0)), len(group) - len(group) // 4
-        pairs = [[one, other] for one, other in zip(group[:half], group[half:], strict=False)]
-        return {
-            "free": free,
-            "free, each with one peer": self.free(pairs),
-            "free, an eighth alone": self.free([ranked[:: min(8, half)]]),
-            "in step": self.in_step(group, round_bytes),
-            "in step, without the slowest quarter": self.in_step(ranked[-kept:], round_bytes),
-            "in step, without the fastest quarter": self.in_step(ranked[:kept], round_bytes),
+        free, kept = self.free(group), len(group) - len(group) // 4
+        rates = own_rates(free)
+        ranked = sorted(group, key=lambda it: rates.get(it, 0))
+        fast, half = sorted(ranked[-kept:]), kept // 2
+        tests = {
+            "in step": [group],
+            "without the fastest quarter": [ranked[:kept]],
+            "without the slowest quarter": [fast],
+            "those in pairs": [[fast[at], fast[half + at]] for at in range(half)],
+            "an eighth of those": [fast[:: min(8, kept - 1)]],
         }
+        return {"free": free} | {name: self.in_step(it, host_bytes) for name, it in tests.items()}
 
 
 def link_rates(test: list[dict]) -> dict[tuple[int, int], float]:

@@ -125,20 +125,20 @@ def run_everywhere(machines: list[Machine], shared: list[str], options: argparse
         losses = pauses.drawn(len(machines))
     elif options.pauses:
         losses = pauses.traced(Path(options.pauses), len(machines))
-    dealers = [
-        pauses.Dealer(process.pid, own, options.pause_ms / 1000, seed)
+    dealers = {
+        process.pid: pauses.Dealer(own, options.pause_ms / 1000, seed)
         for seed, (process, own) in enumerate(zip(processes, losses, strict=False))
-    ]
-    for dealer in dealers:
+    }
+    for dealer in dealers.values():
         dealer.start()
-    if submitter.wait():
+    while submitter.poll() is None:
+        pauses.find_families(dealers)
+        time.sleep(1)
+    if submitter.returncode:
         sys.exit(1)
     if dealers:
-        percent = 100 / (time.monotonic() - dealers[0].began)
-        each = (
-            f"{it.stopped_seconds * percent:.0f} ({it.due_seconds * percent:.0f})" for it in dealers
-        )
-        print("% of its time that each machine was paused (and was to be):", *each)
+        shares = (it.dealt() for it in dealers.values())
+        print("% of its time that each machine was paused (and was to be):", *shares)
 
 
 def main() -> None:

@@ -1,10 +1,11 @@
 """Keeps in step the copies of one benchmark that run on several hosts, and passes their figures."""
 
 import json
-import select
+import selectors
 import socket
 import sys
 import time
+from collections.abc import Iterable
 from typing import Any
 
 #: How long a host may be late at the start, or cut off later.
@@ -62,10 +63,14 @@ class Hosts:
 
     def collect(self, value: object) -> list:
         """On the first host, every host's value. The others get none, and do not wait."""
-        if self.is_first:
-            return [value, *map(self.receive, self.links)]
-        self.send(value)
-        return []
+        if not self.is_first:
+            self.send(value)
+            return []
+        # In the order of arrival, since some may be waiting for a host that has ended.
+        values = {0: value}
+        while awaited := self.links.keys() - values.keys():
+            values |= {it: self.receive(it) for it in self.speaking(awaited, None)}
+        return [values[position] for position in sorted(values)]
 
     def tell(self, value: Any = None) -> Any:
         """The first host's value."""
@@ -80,7 +85,10 @@ class Hosts:
 
     def has_news(self, seconds: float) -> bool:
         """Waits so long for another host to speak or to end."""
-        poller = select.poll()
-        for link in self.links.values():
-            poller.register(link, select.POLLIN)
-        return bool(poller.poll(1000 * seconds))
+        return bool(self.speaking(self.links, seconds))
+
+    def speaking(self, positions: Iterable[int], seconds: float | None) -> list[int]:
+        with selectors.PollSelector() as selector:
+            for position in positions:
+                selector.register(self.links[position], selectors.EVENT_READ, position)
+            return [key.data for key, _ in selector.select(seconds)]

@@ -57,7 +57,8 @@ class Run:
     def shares(self, phases: list[Phase]) -> list[str]:
         """Percentages of the cores of the machines with a share, up to the 90%."""
         spans = [(phase.begin, quantile(phase.ends, 0.9)) for phase in phases]
-        if mean(end - begin for begin, end in spans) < READING_SECONDS:
+        epochs = len({phase.batch for phase in phases})
+        if sum(end - begin for begin, end in spans) < epochs * READING_SECONDS:
             return [""] * len(KINDS)
         return percentages(np.sum([self.spent(self.sharing, *span) for span in spans], axis=0))
 
@@ -97,6 +98,9 @@ class Run:
     def summary(self) -> list[str]:
         plan, sent = self.record["prediction"], list(self.sent.values())
         limit = mean(sent) / mean(self.rates) if self.rates else np.nan
+        # The bytes are the last epoch's, so that the limit is for the epochs of the last plan.
+        changes = [it["epoch"] for it in self.record["events"] if it["event"] == "replanned"]
+        settled = self.seconds[max(changes, default=0) :]
         return [
             self.name,
             f"{plan['partitions']} x {plan['stages']}",
@@ -107,7 +111,7 @@ class Run:
             f"{sum(sent) / 1e9:.1f}, {max(sent) / 1e9:.2f}",
             ", ".join(f"{it / 1e6:.0f}" for it in self.rates),
             f"{limit:.2f}",
-            f"{mean(self.seconds or [np.nan]) / limit:.2f}",
+            f"{mean(settled or [np.nan]) / limit:.2f}",
             f"{self.saves[-1]['epoch']}: {self.saves[-1]['weights_sha256'][:8]}",
         ]
 
@@ -136,12 +140,11 @@ def print_survey(tests: dict[str, list[dict]]) -> None:
             f"{machine_name(at)} ({free[at] / 1e6:.0f}, {load[at][0]:.0f}, {load[at][1]:.0f})",
             end=" ",
         )
-    everyone, pairs, few, _, fast, slow = map(mean_rate, tests.values())
+    *_, slow, fast, pairs, few = map(mean_rate, tests.values())
     causes = {
         "the slowest machines (without them, over without the fastest)": fast / slow,
-        "the number of peers (pairs over all)": pairs / everyone,
-        "the shared network (an eighth over the better of all and pairs)": few
-        / max(pairs, everyone),
+        "the number of peers (pairs, over all of those)": pairs / fast,
+        "the shared network (an eighth, over the better of those two)": few / max(pairs, fast),
     }
     print("\nwhat holds the rate down:")
     for cause, factor in causes.items():

@@ -94,7 +94,7 @@ def write_record(path: Path, record: dict) -> None:
 
 
 def last_lines(log: Path) -> str:
-    return "\n".join(line[:400] for line in log.read_text().splitlines()[-6:])
+    return "\n".join(line[:400] for line in log.read_text().splitlines()[-25:])
 
 
 def submit(rival: Rival, options: argparse.Namespace, hosts: Hosts, run: Path) -> dict:
@@ -147,7 +147,7 @@ def take_turn(
     rival: Rival, name: str, options: argparse.Namespace, bare: BareLinks, round_bytes: int
 ) -> None:
     hosts, everyone = bare.hosts, list(range(1, len(bare.hosts.names)))
-    tests = [bare.in_step(everyone, round_bytes)]
+    tests = [bare.in_step([everyone], round_bytes // len(everyone))]
     with tempfile.TemporaryDirectory(dir=options.scratch) as folder:
         run = Path(folder, name)
         shutil.copytree(options.credentials, run / "credentials")
@@ -157,7 +157,7 @@ def take_turn(
     machines = {node["machine"] for node in record["nodes"]}
     sharing = hosts.tell([it for it in everyone if machine_name(it) in machines])
     cores = {machine_name(at): it for at, it in enumerate(hosts.collect(readings)) if it}
-    tests.append(bare.in_step(sharing, round_bytes))
+    tests.append(bare.in_step([sharing], round_bytes // len(sharing)))
     if hosts.is_first:
         write_record(options.records / name, record | {"cores": cores, "bare": tests})
         saves = [it for it in record["events"] if it["event"] == "epoch_saved"]
@@ -209,7 +209,8 @@ def main() -> None:
     round_bytes = hosts.tell(round_bytes)
     bare = BareLinks(hosts, options.port + 2, options.bare_seconds)
     if options.survey:
-        tests = bare.survey(list(range(1, len(options.hosts))), round_bytes)
+        everyone = list(range(1, len(options.hosts)))
+        tests = bare.survey(everyone, round_bytes // len(everyone))
         if hosts.is_first:
             write_record(options.records / "survey", tests)
     for turn, rival in product(range(1, options.turns + 1), options.rival):

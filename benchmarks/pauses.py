@@ -11,8 +11,10 @@ import random
 import signal
 import threading
 import time
+from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass
+from io import FileIO
 from pathlib import Path
 
 import numpy as np
@@ -64,50 +66,68 @@ def drawn(count: int) -> list[Losses]:
 
 
 class Dealer(threading.Thread):
-    """Deals a machine's losses to a process and all that it starts, until that process ends."""
+    """Deals a machine's losses to its family of processes."""
 
-    def __init__(self, pid: int, losses: Losses, pause_seconds: float, seed: int) -> None:
+    def __init__(self, losses: Losses, pause_seconds: float, seed: int) -> None:
         super().__init__(daemon=True)
-        self.root, self.losses, self.pause_seconds = psutil.Process(pid), losses, pause_seconds
+        self.losses, self.pause_seconds = losses, pause_seconds
         self.dice, self.began = random.Random(seed), time.monotonic()
-        self.due_seconds = self.stopped_seconds = 0.0
+        self.due_seconds = self.stopped_seconds = self.excess_seconds = 0.0
         # Unlike a number, a descriptor never signals a stranger who has taken a dead one's pid.
-        self.family: list[int] = []
+        self.family: list[FileIO] = []
 
-    def find_family(self) -> None:
-        while self.family:
-            os.close(self.family.pop())
-        for process in self.root.children(recursive=True):
-            with suppress(ProcessLookupError):
-                self.family.append(os.pidfd_open(process.pid))
-
-    def send(self, order: signal.Signals) -> None:
-        for member in self.family:
-            with suppress(ProcessLookupError):
-                signal.pidfd_send_signal(member, order)
+    def pause(self, seconds: float) -> None:
+        """Sleeps last too long. If those of pauses do so by more, some pauses are left out."""
+        if self.excess_seconds >= seconds:
+            self.excess_seconds -= seconds
+            return
+        family, began = self.family, time.monotonic()
+        for order, wait in ((signal.SIGSTOP, seconds), (signal.SIGCONT, 0)):
+            for member in family:
+                with suppress(ProcessLookupError):
+                    signal.pidfd_send_signal(member.fileno(), order)
+            time.sleep(wait)
+        lasted = time.monotonic() - began
+        self.stopped_seconds += lasted
+        self.excess_seconds += lasted - seconds
 
     def deal(self, stolen: float, slow: float, end: float) -> None:
         """Pauses of both lengths come at random, so many for each second of running."""
         long_rate = stolen / (1 - stolen) / (1 - slow) / self.pause_seconds
         rate = long_rate + slow / (1 - slow) / SHORT_PAUSE_SECONDS
-        self.due_seconds += (end - time.monotonic()) * (1 - (1 - stolen) * (1 - slow))
+        lost = 1 - (1 - stolen) * (1 - slow)
+        self.due_seconds += (end - time.monotonic()) * lost
         while (run := self.dice.expovariate(rate + 1e-9)) < end - time.monotonic():
+            due = time.monotonic() + run
             time.sleep(run)
+            self.excess_seconds -= (time.monotonic() - due) * lost / (1 - lost)
             is_long = self.dice.random() < long_rate / rate
-            pause = self.dice.expovariate(1 / self.pause_seconds) if is_long else None
-            began = time.monotonic()
-            self.send(signal.SIGSTOP)
-            time.sleep(pause or SHORT_PAUSE_SECONDS)
-            self.send(signal.SIGCONT)
-            self.stopped_seconds += time.monotonic() - began
+            self.pause(
+                self.dice.expovariate(1 / self.pause_seconds) if is_long else SHORT_PAUSE_SECONDS
+            )
         time.sleep(max(0, end - time.monotonic()))
+
+    def dealt(self) -> str:
+        percent = 100 / (time.monotonic() - self.began)
+        return f"{self.stopped_seconds * percent:.0f} ({self.due_seconds * percent:.0f})"
 
     def run(self) -> None:
         # A dealer that waited for a core would lengthen its pauses.
         os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), -20)
-        with suppress(psutil.NoSuchProcess):
-            while True:
-                self.find_family()
-                row = int((time.monotonic() - self.began) / ROW_SECONDS)
-                at, end = row % len(self.losses.slow), self.began + (row + 1) * ROW_SECONDS
-                self.deal(self.losses.stolen[at], self.losses.slow[at], end)
+        while True:
+            row = int((time.monotonic() - self.began) / ROW_SECONDS)
+            at, end = row % len(self.losses.slow), self.began + (row + 1) * ROW_SECONDS
+            self.deal(self.losses.stolen[at], self.losses.slow[at], end)
+
+
+def find_families(dealers: dict[int, Dealer]) -> None:
+    """Gives each dealer all that has been started by the child of this process with its pid."""
+    roots, families = {pid: pid for pid in dealers}, defaultdict(list)
+    # Parents come before their children.
+    for process in psutil.Process().children(recursive=True):
+        with suppress(psutil.NoSuchProcess, ProcessLookupError):
+            if root := roots.get(process.ppid()):
+                roots[process.pid] = root
+                families[root].append(FileIO(os.pidfd_open(process.pid)))
+    for pid, dealer in dealers.items():
+        dealer.family = families[pid]

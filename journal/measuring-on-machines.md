@@ -20,18 +20,24 @@ and `capped_links.py` runs it in network namespaces. So a trial on one host rehe
 - **Why last** names that in which the last machine most exceeded the median one: processor time that its edges and rows explain, processor time that they do not, the disk, stolen time, or waiting.
 
 All records go to the first host after each run. They are then in one place, and survive the loss of another machine.
+That host reads the others' links in the order in which they speak. Reading them in turn, it hung when a host ended, behind one that had nothing to say.
 
 ## What sets the bare rate
 
-`--survey` runs six tests of 3 s, and gives each machine's and each link's rate, with the processors' load. Three comparisons tell the causes apart.
+`--survey` runs six tests of 3 s, and gives each machine's and each link's rate, with the processors' load. In the first, no link waits for another, which ranks the machines. The rest are in step, and three comparisons tell the causes apart.
+The last columns are those ratios on one host with 8 machines, where the cause was planted. Above 1.25 counts as clear.
 
-| if this is clearly faster | than this | the rate is set by |
-|---|---|---|
-| in step, without the slowest quarter | in step, without the fastest quarter | the slowest machines |
-| each machine with one peer | each with all | the cost of many peers |
-| an eighth of the machines alone | the better of those two | the network that they share |
+| if this is clearly faster | than this | the rate is set by | one machine paused for 90% | two racks with thin uplinks | only short queues |
+|---|---|---|---|---|---|
+| without the slowest quarter | without the fastest quarter | the slowest machines | **1.53** | 0.77 | 0.97 |
+| those in pairs | all of those | the cost of many peers | 1.27 | 0.86 | **1.27** |
+| an eighth of those | the better of the last two | the network that they share | 1.00 | **2.40** | 1.00 |
 
 If none is, each machine's own link or cores set it. Leaving out the slowest quarter is not compared with all machines, since fewer machines also load the network less.
+Each test is one sample, and the 1.27 in the first case is a false lead from three overloaded cores.
+
+At first the last two comparisons were free-running too, and missed the thin uplinks. Links inside the racks took up the slack, so machines moved 27 MB/s where they manage 5 in step.
+With racks the bare rate is no limit, since a plan keeps most of its bytes off the uplinks.
 
 ## Pauses and slow cores on one host
 
@@ -45,7 +51,8 @@ If none is, each machine's own link or cores set it. Leaving out the slowest qua
 | what the worst machine of the moment loses | 0.74 | 0.83 |
 | correlation with 20 s later | 0.67 | 0.69 |
 
-Four machines that were to lose 20, 48, 29 and 9% of their time were stopped for 23, 52, 33 and 11%, on a busy host. The script prints both.
+Sleeps last too long on a busy host. With 30 machines on 3 cores, one that was to lose 25% of its time was stopped for 38%. Leaving out pauses to make up for that then gave too few (17% for 23%),
+since the sleeps between pauses are late too. With both counted, every machine is within 3 points. The script prints what was due and what was dealt.
 
 What it does not imitate:
 

@@ -82,8 +82,9 @@ class BareLinks:
     def timed(self, receive: Callable[[], Counter[int]]) -> list[dict]:
         """For each host that took part, the bytes by sender, and its cores' use meanwhile."""
         use = CoreUse()
-        before, received, after = use.read(), receive(), use.read()
-        seconds, *cores = (round(it - was, 3) for was, it in zip(before, after, strict=True))
+        before, began = use.read()[1:], time.monotonic()
+        received, seconds = receive(), time.monotonic() - began
+        cores = [round(it - was, 3) for was, it in zip(before, use.read()[1:], strict=True)]
         result = {"position": self.hosts.position, "seconds": seconds, "cores": cores}
         results = self.hosts.gather(result | {"received": list(received.items())})
         return [it for it in results if it["received"]]

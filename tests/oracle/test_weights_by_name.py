@@ -134,6 +134,9 @@ def test_parts_and_backups_export_the_names_too(lab):
     lab.stratum("export", training.backup, "backed-up", "--epoch", 1)
     for file in ("parts/weights.safetensors", "backed-up"):
         assert (lab.folder / file).read_bytes() == exported(lab, run).read_bytes()
+        model = stratum.GCN(1, 8, initial_weights=lab.folder / file)
+        with pytest.raises(BadInputError, match="were made for other names"):
+            replace(job(lab, week(lab, "classes"), model), run=lab.folder / "far/run").train()
 
 
 def test_an_export_of_the_release_loads_where_that_is_safe(lab):

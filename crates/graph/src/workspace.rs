@@ -23,7 +23,7 @@ use crate::hidden::BUILT;
 use crate::import::SourceState;
 use crate::names::{self, NAME_FILES, NAME_LIST_FILE, NameList};
 use crate::scratch::ScratchFile;
-use crate::tasks::{Attempt, Blob, Ended, Sharing, Steps, TASKS_FOLDER, Upload};
+use crate::tasks::{Attempt, Blob, Ended, Sharing, Steps, TASKS_FOLDER, TaskSizes, Upload};
 
 /// The memory that justifies one more thread. A thread uses up to a third of it; the rest is left for the
 /// arrays that have an entry for each vertex.
@@ -43,10 +43,19 @@ const LEAST_CAP_BYTES: u64 = 20_000_000;
 /// What a bucket's client and one part of an upload add.
 const MORE_FOR_BUCKET_BYTES: u64 = 10_000_000;
 const MAX_TASK_BYTES: u64 = 256 << 20;
+/// Without a cap a leader knows nothing of its workers' memory. One with 2 GB for each thread can run a task of this size
+/// on each.
+const MAX_SHARED_TASK_BYTES: u64 = 32 << 20;
 const LEAST_TASK_BYTES: u64 = 64 << 10;
 /// A step is cut into this many tasks, unless they would be smaller than the size that follows or larger than memory allows.
 const TASKS_PER_STEP: u64 = 256;
 const SMALL_TASK_BYTES: u64 = 4 << 20;
+/// A large cluster gets more: so many for each of its threads, unless they would be smaller than the size that follows.
+/// A shuffle reads a range for each pair of tasks, and those must stay long.
+const TASKS_PER_THREAD: u64 = 3;
+const SHARED_TASK_BYTES: u64 = 32 << 20;
+/// A pass over all vertices gives a thread so many at a time.
+pub(crate) const PASS_ROWS: usize = 1 << 14;
 
 const MAX_THREADS: u64 = 1024;
 
@@ -90,7 +99,8 @@ pub(crate) type SourceStamp<'a> = dyn Fn() -> Result<Option<SourceState>> + 'a;
 
 impl<'a> Workspace<'a> {
     fn new(options: &'a Options<'a>, attempt: Attempt, folders: [&Path; 2]) -> Result<Self> {
-        let (Limits { memory_bytes, threads, .. }, task_bytes) = (Limits::of(options), attempt.task_bytes());
+        let (Limits { memory_bytes, threads }, task_bytes) =
+            (Limits::of(options), attempt.sizes().task_bytes);
         let width = threads.min(memory_bytes / 16 / task_bytes.max(1)).max(1) as usize;
         let ([folder, scratch], (refusal, source, guarded, created, uploads, reported)) =
             (folders.map(PathBuf::from), Default::default());
@@ -326,17 +336,42 @@ impl<'a> Workspace<'a> {
     }
 
     /// The same for rows of different sizes. No tile is split, so a single one may be larger than a task.
-    pub fn buckets(&self, rows: u32, tile_rows: u32, row_bytes: impl Fn(u32) -> u64) -> Vec<Range<u32>> {
-        let rows_of = |tiles: Range<u32>| tiles.start * tile_rows..rows.min(tiles.end * tile_rows);
-        let bytes = (0..rows.div_ceil(tile_rows)).map(|tile| rows_of(tile..tile + 1).map(&row_bytes).sum());
+    pub fn buckets(
+        &self,
+        rows: u32,
+        tile_rows: u32,
+        row_bytes: impl Fn(u32) -> u64 + Sync,
+    ) -> Vec<Range<u32>> {
+        /// All threads weigh blocks of so many rows, and only those in which a task ends are gone through again.
+        const BLOCK_ROWS: u32 = 256;
+        let rows_of =
+            |tiles: Range<u32>| tiles.start * tile_rows..rows.min(tiles.end.saturating_mul(tile_rows));
+        let (tiles, block_tiles) = (rows.div_ceil(tile_rows), (BLOCK_ROWS / tile_rows).max(1));
+        let bytes_of = |tiles| rows_of(tiles).map(&row_bytes).sum::<u64>();
+        let block = |at: u32| at * block_tiles..tiles.min((at + 1).saturating_mul(block_tiles));
+        let blocks =
+            (0..tiles.div_ceil(block_tiles)).into_par_iter().with_min_len(PASS_ROWS / BLOCK_ROWS as usize);
+        let block_bytes: Vec<u64> = blocks.map(|at| bytes_of(block(at))).collect();
         // Runs fall short of their limit, and too many would take a shuffle one more level.
-        let limit = self.task_bytes_for(bytes.clone().sum::<u64>() / 4 * 5);
-        runs(bytes, limit).into_iter().map(rows_of).collect()
+        let mut runs = Runs::of_at_most(self.task_bytes_for(block_bytes.iter().sum::<u64>() / 4 * 5));
+        for (at, bytes) in (0..).zip(block_bytes) {
+            match runs.has_room_for(bytes) {
+                true => runs.add(block(at), bytes),
+                false => block(at).for_each(|tile| runs.add(tile..tile + 1, bytes_of(tile..tile + 1))),
+            }
+        }
+        runs.all.into_iter().map(rows_of).collect()
     }
 
     /// The size of a task in a step that handles so many bytes.
     pub fn task_bytes_for(&self, step_bytes: u64) -> u64 {
-        (step_bytes / TASKS_PER_STEP).max(SMALL_TASK_BYTES).min(self.largest_task_bytes())
+        let for_all = (step_bytes / self.tasks_for_all()).max(SHARED_TASK_BYTES);
+        (step_bytes / TASKS_PER_STEP).max(SMALL_TASK_BYTES).min(for_all).min(self.largest_task_bytes())
+    }
+
+    /// How many tasks keep all threads of all machines busy.
+    pub fn tasks_for_all(&self) -> u64 {
+        TASKS_PER_THREAD * self.attempt.sizes().threads
     }
 
     pub fn largest_task_bytes(&self) -> u64 {
@@ -357,7 +392,6 @@ impl<'a> Workspace<'a> {
 struct Limits {
     memory_bytes: u64,
     threads: u64,
-    task_bytes: u64,
 }
 
 impl Limits {
@@ -366,7 +400,18 @@ impl Limits {
         let wanted =
             options.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
         let threads = (wanted as u64).min(memory_bytes / BYTES_PER_THREAD).clamp(1, MAX_THREADS);
-        Self { memory_bytes, threads, task_bytes: (memory_bytes / threads / 16).min(MAX_TASK_BYTES) }
+        Self { memory_bytes, threads }
+    }
+
+    /// How an import is cut that this process begins. Its workers are taken to be like it.
+    fn task_sizes(options: &Options) -> TaskSizes {
+        let Self { memory_bytes, threads } = Self::of(options);
+        let is_known = options.is_memory_a_cap || options.sharing == Sharing::Alone;
+        let most_bytes = if is_known { MAX_TASK_BYTES } else { MAX_SHARED_TASK_BYTES };
+        TaskSizes {
+            task_bytes: (memory_bytes / threads / 16).min(most_bytes),
+            threads: threads * (1 + u64::from(options.workers)),
+        }
     }
 }
 
@@ -377,18 +422,38 @@ pub(crate) fn ranges(count: u64, size: u64) -> Vec<Range<u64>> {
 
 /// Cuts a list of items into consecutive runs that weigh at most `limit`, or hold a single item.
 pub(crate) fn runs(weights: impl Iterator<Item = u64>, limit: u64) -> Vec<Range<u32>> {
-    let (mut runs, mut load) = (Vec::<Range<u32>>::new(), 0);
-    for (item, weight) in (0..).zip(weights) {
-        load += weight;
-        match runs.last_mut() {
-            Some(run) if load <= limit => run.end += 1,
+    let mut runs = Runs::of_at_most(limit);
+    (0..).zip(weights).for_each(|(item, weight)| runs.add(item..item + 1, weight));
+    runs.all
+}
+
+/// Those in the making.
+struct Runs {
+    all: Vec<Range<u32>>,
+    /// The weight of the last.
+    load: u64,
+    limit: u64,
+}
+
+impl Runs {
+    fn of_at_most(limit: u64) -> Self {
+        Self { all: Vec::new(), load: 0, limit }
+    }
+
+    fn has_room_for(&self, weight: u64) -> bool {
+        self.load + weight <= self.limit
+    }
+
+    fn add(&mut self, items: Range<u32>, weight: u64) {
+        let has_room = self.has_room_for(weight);
+        match self.all.last_mut() {
+            Some(run) if has_room => (run.end, self.load) = (items.end, self.load + weight),
             _ => {
-                runs.push(item..item + 1);
-                load = weight;
+                self.all.push(items);
+                self.load = weight;
             }
         }
     }
-    runs
 }
 
 /// Refuses a graph whose vertices alone would exhaust the process's address space, which would end in an abort.

@@ -257,12 +257,13 @@ enum TaskName {
 
 /// What making a dataset may use. None of it changes the dataset.
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("shared").multiple(true))]
 pub struct Limits {
     /// The most threads to use [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
     /// The most memory to use. A graph with too many vertices for it is refused. One that may just fit is tried, and
-    /// is stopped once it nears the cap [default: 2GB, and more if the vertices need it]
+    /// is stopped once it nears the cap [default: what the vertices need, and a share of what is free]
     #[arg(long)]
     memory: Option<ByteSize>,
     /// A folder for this host's scratch files. What workers share is always beside the dataset [default: there too, or
@@ -273,16 +274,16 @@ pub struct Limits {
     #[arg(long)]
     replace: bool,
     /// Let workers on other hosts join in. They must see the source and the dataset's folder or bucket.
-    #[arg(long)]
+    #[arg(long, group = "shared")]
     share: bool,
     /// Be a worker for the same command with --share.
-    #[arg(long)]
+    #[arg(long, group = "shared")]
     worker: bool,
     /// Share the work, and start workers with this scheduler.
-    #[arg(long, requires = "machines")]
+    #[arg(long, requires = "machines", group = "shared")]
     launcher: Option<Launcher>,
-    /// How many machines the launcher asks for.
-    #[arg(long, requires = "launcher", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    /// How many machines the launcher asks for, or how many workers --share should expect.
+    #[arg(long, requires = "shared", value_parser = clap::value_parser!(u32).range(1..=1000))]
     machines: Option<u32>,
 }
 
@@ -381,13 +382,16 @@ pub fn make_dataset(
         bar.set_position((done * BAR_LENGTH as f64) as u64);
         Ok(())
     };
-    let (usual, seal) = (Options::default(), std::sync::OnceLock::new());
+    let seal = std::sync::OnceLock::new();
     let workers = limits.start_workers()?;
     let made = make(
         &folder,
         Options {
             threads: limits.threads,
-            memory_bytes: limits.memory.map_or(usual.memory_bytes, |it| it.0),
+            memory_bytes: limits
+                .memory
+                .map_or_else(|| Options::memory_within(stratum_planner::available_memory_bytes()), |it| it.0),
+            workers: limits.machines.unwrap_or(0),
             is_memory_a_cap: limits.memory.is_some(),
             progress: Some(&show),
             seal: Some(&seal),
@@ -395,7 +399,7 @@ pub fn make_dataset(
             sharing,
             bucket: upload.as_ref().map(|it| it as &dyn Prefix),
             replace: limits.replace,
-            ..usual
+            ..Options::default()
         },
     );
     bar.finish_and_clear();

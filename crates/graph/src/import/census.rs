@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use num_integer::Integer;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use stratum_base::bad_input;
 use xxhash_rust::xxh3::xxh3_128;
@@ -155,7 +156,7 @@ impl Census {
             bad_input!("a vertex has over {} edges in one direction; remove repeated edges", u32::MAX);
         }
         let edge_types = if source.edge_type.is_some() { last_kind + 1 } else { 0 };
-        let counts = counted.files.section(0).read_all()?;
+        let counts = counted.files.section(0).load()?;
         Ok((
             Self { shuffle, counts, edges, symmetric, undirected, edge_types, has_negative_weights },
             neighbours,
@@ -167,12 +168,12 @@ impl Census {
         self.counts[self.shuffle.position_of(vertex) as usize]
     }
 
-    pub fn degrees_by_position(&self) -> impl ExactSizeIterator<Item = u64> {
-        self.counts.iter().map(|&own| degree(own))
+    pub fn degrees_by_position(&self) -> impl IndexedParallelIterator<Item = u64> {
+        self.counts.par_iter().map(|&own| degree(own))
     }
 
     pub fn has_repeated_loops(&self) -> bool {
-        self.counts.iter().any(|own| own[2] > 1)
+        self.counts.par_iter().any(|own| own[2] > 1)
     }
 }
 

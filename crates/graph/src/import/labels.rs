@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::slice;
 
 use anyhow::Result;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use stratum_base::{bad_input, warn};
 
@@ -13,7 +14,7 @@ use crate::meta::MAX_WIDTH;
 use crate::pairs::MAX_KINDS;
 use crate::source::read_ids;
 use crate::source::{Array, MASKS, Source};
-use crate::workspace::Workspace;
+use crate::workspace::{PASS_ROWS, Workspace};
 use crate::{Labels, Meta, Vertex};
 
 /// What the labels mean, where the user says so.
@@ -59,26 +60,26 @@ pub(super) fn read_splits(workspace: &Workspace, source: &Source) -> Result<Vec<
     let mut splits = vec![0; source.vertices() as usize];
     for (bit, mask) in source.masks.iter().enumerate() {
         let Some(mask) = mask else { continue };
-        for rows in workspace.tasks(source.vertices(), 8) {
-            for (row, value) in rows.clone().zip(mask.integers(&[rows])?) {
+        fill_by_rows(workspace, &mut splits, |rows, splits| {
+            for ((row, value), split) in rows.clone().zip(mask.integers(&[rows])?).zip(splits) {
                 if !(0..=1).contains(&value) {
                     bad_input!(
                         "{} has {value} at row {row}; a mask is true or false for each vertex",
                         mask.place
                     );
                 }
-                splits[row as usize] |= (value as u8) << bit;
+                *split |= (value as u8) << bit;
             }
-        }
+            Ok(())
+        })?;
     }
     if let Some(Array { place, .. }) = &source.masks[0]
-        && splits.iter().all(|split| split & Vertex::TRAIN == 0)
+        && count_in(&splits, Vertex::TRAIN) == 0
     {
         bad_input!("{place} selects no training vertices; set it to true for at least one labelled vertex");
     }
     for [a, b] in [[0, 1], [0, 2], [1, 2]] {
-        let both = 1 << a | 1 << b;
-        let shared = splits.iter().filter(|&&split| split & both == both).count();
+        let shared = count_in(&splits, 1 << a | 1 << b);
         if shared > 0 {
             warn(format_args!(
                 "{} and {} overlap in {shared} vertices, so the scores flatter the model; give each vertex one mask",
@@ -89,13 +90,37 @@ pub(super) fn read_splits(workspace: &Workspace, source: &Source) -> Result<Vec<
     Ok(splits)
 }
 
+/// How many vertices are in all the masks that have these `flags`.
+pub(super) fn count_in(splits: &[u8], flags: u8) -> u64 {
+    splits
+        .par_chunks(PASS_ROWS)
+        .map(|it| it.iter().filter(|&&split| split & flags == flags).count() as u64)
+        .sum()
+}
+
+/// Has all threads `fill` a byte for each vertex. The error of the first rows is the one reported.
+fn fill_by_rows(
+    workspace: &Workspace,
+    all: &mut [u8],
+    fill: impl Fn(Range<u64>, &mut [u8]) -> Result<()> + Sync,
+) -> Result<()> {
+    let at_once = workspace.scan_bytes() as usize / 16;
+    let filled = all
+        .par_chunks_mut(at_once)
+        .enumerate()
+        .map(|(at, some)| fill((at * at_once) as u64..(at * at_once + some.len()) as u64, some));
+    filled.find_first(Result::is_err).unwrap_or(Ok(()))
+}
+
 /// Each vertex's `node_type`, if the source has any.
 pub(super) fn read_kinds(workspace: &Workspace, source: &Source) -> Result<Vec<u8>> {
     let Some(node_type) = &source.node_type else { return Ok(Vec::new()) };
-    let mut kinds = Vec::with_capacity(source.vertices() as usize);
-    for rows in workspace.tasks(source.vertices(), 16) {
-        kinds.extend(read_ids(node_type, &rows, MAX_KINDS, "kinds of vertex")?.iter().map(|&it| it as u8));
-    }
+    let mut kinds = vec![0; source.vertices() as usize];
+    fill_by_rows(workspace, &mut kinds, |rows, kinds| {
+        let read = read_ids(node_type, &rows, MAX_KINDS, "kinds of vertex")?;
+        kinds.iter_mut().zip(read).for_each(|(kind, read)| *kind = read as u8);
+        Ok(())
+    })?;
     Ok(kinds)
 }
 

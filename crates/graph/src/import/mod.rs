@@ -60,6 +60,8 @@ pub struct Options<'a> {
     pub scratch: Option<&'a Path>,
     /// Whether other processes share the work. They meet beside the dataset.
     pub sharing: Sharing,
+    /// How many workers a leader expects. Large steps get tasks for all their threads.
+    pub workers: u32,
     /// Gets the dataset, and is where workers meet. The destination then only says where this process's files lie.
     pub bucket: Option<&'a dyn Prefix>,
     /// Replace even a dataset that this build cannot make again.
@@ -86,6 +88,7 @@ impl Default for Options<'_> {
             is_memory_a_cap: false,
             scratch: None,
             sharing: Sharing::Alone,
+            workers: 0,
             bucket: None,
             replace: false,
             progress: None,
@@ -95,6 +98,12 @@ impl Default for Options<'_> {
 }
 
 impl Options<'_> {
+    /// The [`Self::memory_bytes`] that suit a host with so much free, where there is no cap. Most is left to the vertices'
+    /// arrays and to the kernel's cache of scratch files.
+    pub fn memory_within(free_bytes: u64) -> u64 {
+        (free_bytes / 4).max(Self::default().memory_bytes.min(free_bytes / 2))
+    }
+
     /// The bucket in which workers meet, if they do so in one.
     pub(crate) fn meeting_place(&self) -> Option<Arc<dyn Store>> {
         self.bucket.filter(|_| self.sharing != Sharing::Alone).map(Prefix::store)
@@ -168,7 +177,7 @@ pub(crate) fn convert(
     let (are_uneven, feature_window) = check(&source.x)?;
     let features = are_uneven | source.edge_attr.as_ref().map(check).transpose()?.is_some_and(|it| it.0);
 
-    let count = |flag: u8| splits.iter().filter(|&&split| split & flag != 0).count() as u64;
+    let count = |flag: u8| labels::count_in(&splits, flag);
     let [train, val, test] =
         pairs.map_or_else(|| [Vertex::TRAIN, Vertex::VAL, Vertex::TEST].map(count), |it| it.counts);
     let kinds = if pairs.is_none() { labels::read_kinds(workspace, source)? } else { Vec::new() };
@@ -200,7 +209,7 @@ pub(crate) fn convert(
     };
     let order = match order {
         Some(given) => given,
-        None if workspace.options.keep_order => (0..meta.vertices as u32).collect(),
+        None if workspace.options.keep_order => (0..meta.vertices as u32).into_par_iter().collect(),
         None => order::by_communities(workspace, &census, &neighbours, meta.tile_rows as u32)?,
     };
     neighbours.discard(workspace);

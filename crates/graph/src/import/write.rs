@@ -4,9 +4,11 @@ use std::cmp::Reverse;
 use std::io::{BufReader, Seek, Write};
 use std::ops::Range;
 use std::slice;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
 use bytemuck::{cast, cast_slice};
+use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 
 use super::blocks::{Block, Blocks};
@@ -16,6 +18,7 @@ use super::pairs::PairCensus;
 use crate::adjacency::{INDEX_FILE, block_offset};
 use crate::digests::{PART_DIGESTS_FILE, PartDigest};
 use crate::meta::{MANIFEST_FILE, Manifest};
+use crate::order::scattered;
 use crate::pairs::PAIRS_FILE;
 use crate::partial::Part;
 use crate::sorter::{SOURCE_CHANGED, Sorted};
@@ -23,7 +26,7 @@ use crate::source::{Array, Edge, Source};
 use crate::summary::{SUMMARY_FILE, Summary, SummaryPiece};
 use crate::table::{STACK_ROWS, Table, checksum, salted};
 use crate::tasks::{Output, Results};
-use crate::workspace::Workspace;
+use crate::workspace::{Workspace, ranges};
 use crate::{Direction, Meta, Pairs, fingerprint, window};
 
 /// All that is known of a dataset before it is written.
@@ -178,10 +181,10 @@ impl Writer<'_> {
     /// A dense graph's sample takes tens of MB, so only a tile's part of it is ever held.
     fn summarize(&self, edges: &[Blocks]) -> Result<String> {
         let Self { workspace, meta, .. } = *self;
-        let (mut is_hub, hub_degree) = (vec![0u8; self.order.len().div_ceil(8)], Summary::hub_degree(meta));
-        for row in (0..meta.vertices as u32).filter(|&row| self.degree(row) > hub_degree) {
-            is_hub[row as usize / 8] |= 1 << (row % 8);
-        }
+        let (rows, hub_degree) = (meta.vertices as u32, Summary::hub_degree(meta));
+        let bit = |row: u32| u8::from(row < rows && self.degree(row) > hub_degree) << (row % 8);
+        let is_hub: Vec<u8> =
+            (0..rows.div_ceil(8)).into_par_iter().map(|at| (8 * at..=8 * at + 7).map(bit).sum()).collect();
         let degree = |row: u32| self.degree(row) as u32;
         let of_hubs = |row: u32| if is_hub[row as usize / 8] >> (row % 8) & 1 == 1 { degree(row) } else { 0 };
         let tasks =
@@ -257,15 +260,28 @@ impl Writer<'_> {
     fn ranking(&self) -> Vec<u32> {
         const COUNTED: u64 = 1 << 12;
         let (rows, class) =
-            (0..self.order.len() as u32, |row| COUNTED.saturating_sub(self.degree(row)) as usize);
-        let (mut next, mut ranking) = (vec![0; COUNTED as usize + 2], vec![0; rows.len()]);
-        rows.clone().for_each(|row| next[class(row) + 1] += 1);
-        (1..next.len()).for_each(|at| next[at] += next[at - 1]);
-        for row in rows {
-            ranking[next[class(row)]] = row;
-            next[class(row)] += 1;
+            (self.order.len() as u64, |row| COUNTED.saturating_sub(self.degree(row as u32)) as usize);
+        let pieces = ranges(rows, rows.div_ceil(rayon::current_num_threads() as u64));
+        let count = |piece: &Range<u64>| {
+            let mut counts = vec![0u32; COUNTED as usize + 1];
+            piece.clone().for_each(|row| counts[class(row)] += 1);
+            counts
+        };
+        let mut next: Vec<_> = pieces.par_iter().map(count).collect();
+        let (greatest, mut start) = (next.iter().map(|counts| counts[0] as usize).sum::<usize>(), 0);
+        for class in 0..=COUNTED as usize {
+            next.iter_mut().for_each(|own| start += std::mem::replace(&mut own[class], start));
         }
-        ranking[..next[0]].sort_unstable_by_key(|&row| (Reverse(self.degree(row)), row));
+        let mut ranking = scattered(rows as usize, |ranking| {
+            pieces.into_par_iter().zip(next).for_each(|(piece, mut next)| {
+                for row in piece {
+                    let next = &mut next[class(row)];
+                    ranking[*next as usize].store(row as u32, Relaxed);
+                    *next += 1;
+                }
+            });
+        });
+        ranking[..greatest].par_sort_unstable_by_key(|&row| (Reverse(self.degree(row)), row));
         ranking
     }
 

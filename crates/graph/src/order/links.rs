@@ -7,13 +7,12 @@ use anyhow::Result;
 use bytemuck::{Pod, Zeroable};
 
 use crate::tasks::{Blob, Files, Note, Output, Steps, group_by};
-use crate::workspace::runs;
 
 /// Stands for no vertex.
 pub(super) const NONE: u32 = u32::MAX;
 pub(super) const LINK_BYTES: u64 = size_of::<Link>() as u64;
 pub(super) const TITLE: &str = "finding communities";
-/// How many tasks a sweep over some stored lists is shared among, if they are large enough.
+/// The fewest tasks that a sweep over some stored lists is shared among, if they are large enough.
 const TASKS_PER_SWEEP: u64 = 128;
 /// All notes pass through one process and one file, so a task of a sweep that finds more than this writes it.
 const MOST_NOTED_BYTES: usize = 16 << 10;
@@ -262,10 +261,15 @@ impl Links {
     /// Runs of `vertices` whose lists are each a task.
     fn tasks(&self, steps: &Steps, vertices: Range<u32>) -> Vec<Range<u32>> {
         let span = self.span(&vertices);
-        let bytes = ((span.end - span.start) * LINK_BYTES / TASKS_PER_SWEEP).max(steps.least_task_bytes());
+        let count = TASKS_PER_SWEEP.max(steps.workspace.tasks_for_all());
+        let bytes = ((span.end - span.start) * LINK_BYTES / count).max(steps.least_task_bytes());
         let links = bytes.min(steps.workspace.largest_task_bytes()) / LINK_BYTES;
-        let tasks = runs(vertices.clone().map(|vertex| self.degree(vertex)), links);
-        tasks.into_iter().map(|it| vertices.start + it.start..vertices.start + it.end).collect()
+        let from = |start: u32| {
+            let ends = &self.offsets[start as usize + 1..=vertices.end as usize];
+            let fitting = ends.partition_point(|&end| end - self.offsets[start as usize] <= links);
+            (start < vertices.end).then(|| start..start + fitting.max(1) as u32)
+        };
+        std::iter::successors(from(vertices.start), |task| from(task.end)).collect()
     }
 
     /// Fills `found` with what `visit` finds in the lists of some vertices, which must rise with them. `scratch` is only

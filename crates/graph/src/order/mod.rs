@@ -10,13 +10,15 @@ mod louvain;
 
 use std::io::Write;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use anyhow::Result;
 use bytemuck::cast_slice;
+use rayon::prelude::*;
 
 use crate::import::{Census, Neighbours};
 use crate::tasks::{Results, Step, Steps, group_by};
-use crate::workspace::{Workspace, runs};
+use crate::workspace::{PASS_ROWS, Workspace, runs};
 use links::{LINK_BYTES, Link, Links, Lists, NONE};
 
 /// A vertex with this many times the mean degree says nothing about communities, and is left out.
@@ -38,16 +40,25 @@ pub(crate) fn by_communities(
         let limits = Limits { leaf_rows: tile_rows / LEAVES_PER_TILE, depth: MAX_DEPTH };
         Communities::of(steps, weigh_edges(steps, census, neighbours)?, limits)?.order_as_tasks(steps, last)
     })?;
-    let mut order: Vec<u32> = ordered.files.section(0).read_all()?;
-    order.iter_mut().for_each(|position| *position = census.shuffle.vertex_at(*position));
+    let mut order: Vec<u32> = ordered.files.section(0).load()?;
+    order.par_iter_mut().for_each(|position| *position = census.shuffle.vertex_at(*position));
     Ok(order)
 }
 
 /// Where each value of a permutation is.
 pub(crate) fn inverse(order: &[u32]) -> Vec<u32> {
-    let mut positions = vec![0; order.len()];
-    (0..).zip(order).for_each(|(position, &value)| positions[value as usize] = position);
-    positions
+    scattered(order.len(), |positions| {
+        let values = order.par_iter().enumerate().with_min_len(PASS_ROWS);
+        values.for_each(|(position, &value)| positions[value as usize].store(position as u32, Relaxed))
+    })
+}
+
+/// So many numbers, which many threads `fill` in any order.
+pub(crate) fn scattered(count: usize, fill: impl FnOnce(&[AtomicU32])) -> Vec<u32> {
+    // Neither conversion touches the memory.
+    let all = Vec::from_iter(vec![0; count].into_iter().map(AtomicU32::new));
+    fill(&all);
+    all.into_iter().map(AtomicU32::into_inner).collect()
 }
 
 fn scramble(value: u32) -> u64 {
@@ -62,7 +73,7 @@ fn weigh_edges(steps: &Steps, census: &Census, neighbours: &Neighbours) -> Resul
     let degrees = census.degrees_by_position();
     let giant_degree = GIANT_FACTOR * (2 * census.edges.div_ceil(degrees.len() as u64)).max(8);
     let scale_of = |degree: u64| if degree > giant_degree { 0.0 } else { (degree as f32).sqrt().recip() };
-    let scales = Vec::from_iter(degrees.map(scale_of));
+    let scales: Vec<f32> = degrees.map(scale_of).collect();
     let written = steps.run("weighing edges", &neighbours.buckets, |buckets, output| {
         let (rows, mut kept) = (&buckets[0].rows, Vec::<[u32; 2]>::new());
         for bucket in buckets {
@@ -168,7 +179,8 @@ impl Communities {
     fn order_as_tasks(&self, steps: &Steps, step: &Step) -> Result<Results<()>> {
         let links = self.inner.iter().flat_map(|inner| self.open.iter().map(|rows| inner.span(rows)));
         let bytes = links.map(|span| (span.end - span.start) * LINK_BYTES).chain([0]);
-        let task_bytes = (bytes.clone().sum::<u64>() / COMMUNITY_TASKS).max(steps.least_task_bytes() / 8);
+        let task_bytes = (bytes.clone().sum::<u64>() / COMMUNITY_TASKS.max(steps.workspace.tasks_for_all()))
+            .max(steps.least_task_bytes() / 8);
         step.run("ordering communities", &runs(bytes, task_bytes), |some, output| {
             self.list(steps, some.clone(), &mut |order| Ok(output.write_all(cast_slice(order))?))?;
             output.end_section();

@@ -38,8 +38,16 @@ struct Plan {
     identity: Option<String>,
     /// It is random, so that nothing which a worker of an earlier attempt still writes is ever read.
     folder: String,
-    /// All processes cut their tasks to this size, whatever their threads.
-    task_bytes: u64,
+    sizes: TaskSizes,
+}
+
+/// All processes cut their tasks by these, whatever their own memory and threads.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TaskSizes {
+    /// The size of a task's largest buffer.
+    pub task_bytes: u64,
+    /// How many are expected on all machines together.
+    pub threads: u64,
 }
 
 impl Plan {
@@ -93,7 +101,7 @@ impl Attempt {
     pub fn lead(
         stores: [Arc<dyn Store>; 2],
         identity: Option<String>,
-        task_bytes: u64,
+        sizes: TaskSizes,
         has_lock: bool,
     ) -> Result<Self> {
         if let Some(earlier) = Self::join(stores.clone(), &identity)? {
@@ -101,7 +109,7 @@ impl Attempt {
             return Ok(earlier);
         }
         let folder = format!("{TASKS_FOLDER}/{:x}", RandomState::new().hash_one(0));
-        let attempt = Self::new(stores, Plan { identity, folder, task_bytes });
+        let attempt = Self::new(stores, Plan { identity, folder, sizes });
         attempt.give_up(has_lock)?;
         checked::put(&*attempt.home, &Plan::file(&attempt.plan.identity), &serde_json::to_vec(&attempt.plan)?)
             .map(|()| attempt)
@@ -117,8 +125,8 @@ impl Attempt {
         [&self.store, &self.home].iter().try_for_each(|it| it.remove(&self.uploads_folder()))
     }
 
-    pub fn task_bytes(&self) -> u64 {
-        self.plan.task_bytes
+    pub fn sizes(&self) -> TaskSizes {
+        self.plan.sizes
     }
 
     pub fn steps<'a>(&self, workspace: &'a Workspace<'a>) -> Steps<'a> {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use bytemuck::{Pod, cast_slice_mut};
+use rayon::prelude::*;
 use stratum_base::Corrupt;
 
 use super::{Store, checked};
@@ -75,6 +76,14 @@ impl Blob {
 
     pub fn read_all<T: Pod>(&self) -> Result<Vec<T>> {
         self.read(0..self.bytes() / size_of::<T>() as u64)
+    }
+
+    /// The same on all threads, for what a process reads between steps.
+    pub fn load<T: Pod + Send>(&self) -> Result<Vec<T>> {
+        const PIECE_BYTES: usize = 2 << 20;
+        let mut values = vec![T::zeroed(); self.bytes() as usize / size_of::<T>()];
+        let pieces = cast_slice_mut::<T, u8>(&mut values).par_chunks_mut(PIECE_BYTES).enumerate();
+        pieces.try_for_each(|(at, piece)| self.fill(piece, (at * PIECE_BYTES) as u64)).map(|()| values)
     }
 
     /// Visits all of its values, so many at a time.

@@ -24,7 +24,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_base::{lock, warn};
 
-pub(crate) use attempt::{Attempt, TASKS_FOLDER};
+pub(crate) use attempt::{Attempt, TASKS_FOLDER, TaskSizes};
 pub use attempt::{Ended, Sharing};
 pub(crate) use blob::{Blob, ReadAt, Reader, as_io_error, is_damage};
 pub(crate) use checked::damaged;

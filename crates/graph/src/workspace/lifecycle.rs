@@ -82,7 +82,7 @@ impl<'a> Workspace<'a> {
             let attempt = Attempt::lead(
                 stores(options, folders),
                 identity.clone(),
-                Limits::of(options).task_bytes,
+                Limits::task_sizes(options),
                 has_lock,
             )?;
             let mut workspace = Self {
@@ -225,6 +225,7 @@ fn identity(options: &Options, source: &SourceState) -> Result<String> {
         scratch,
         sharing,
         threads: _,
+        workers: _,
         replace: _,
         bucket: _,
         progress: _,
@@ -234,7 +235,8 @@ fn identity(options: &Options, source: &SourceState) -> Result<String> {
     let meaning =
         (normalize_features, keep_order, undirected, directed, disjoint_train_ratio, ogb_split, task);
     let build = names::digest(&File::open("/proc/self/exe")?)?;
-    let all = format!("{:?}", (build, source, meaning, memory_bytes, is_memory_a_cap, alone));
+    // Without a cap, memory differs from host to host and from one start to the next. The plan says how tasks are cut.
+    let all = format!("{:?}", (build, source, meaning, is_memory_a_cap.then_some(memory_bytes), alone));
     Ok(format!("{:x}", Sha256::digest(all)))
 }
 

@@ -179,5 +179,5 @@ def test_the_features_of_a_table_are_read_once_by_all_workers_together(lab):
     pq.write_table(pa.table({"source": ids, "target": ids * 7 % len(ids)}), edges)
     command = ["import", vertices, f"--edges={edges}"]
     reach(lab.start(*command, "data", "--worker"), "waiting")
-    assert "reading features" in lab.stratum(*command, "data", "--share").stderr
+    assert "reading vertices" in lab.stratum(*command, "data", "--share").stderr
     assert digests(lab.folder / "data") == made(lab, *command)

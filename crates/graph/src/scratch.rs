@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
+use rayon::prelude::*;
 use stratum_base::lock;
 
 use crate::tasks::{ReadAt, Reader, damaged};
@@ -71,10 +72,8 @@ impl ScratchFile {
     /// Fails unless it holds what was written, and no more.
     pub fn check(&self, name: &str) -> Result<()> {
         ensure!(self.0.0.metadata()?.len() == self.bytes(), damaged(name));
-        let mut buffer = vec![0; 4 * BLOCK_BYTES as usize];
-        crate::workspace::ranges(self.bytes(), buffer.len() as u64)
-            .into_iter()
-            .try_for_each(|span| self.fill(&mut buffer[..span.clone().count()], span.start))
+        let spans = crate::workspace::ranges(self.bytes(), 4 * BLOCK_BYTES);
+        spans.into_par_iter().try_for_each(|span| self.fill(&mut vec![0; span.clone().count()], span.start))
     }
 }
 

@@ -8,10 +8,11 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use stratum_base::{ByteSize, bad_input, lock, warn};
 use tempfile::TempDir;
 
@@ -80,6 +81,7 @@ pub(crate) struct Workspace<'a> {
     /// What to say if the cap is passed, where only trying can tell whether it will be.
     refusal: Mutex<Option<String>>,
     pub attempt: Attempt,
+    pool: Arc<ThreadPool>,
     /// How the source was when the import began, unless it is a pipe.
     source: Option<SourceState>,
     /// The folder that this process is to replace, unless the user has allowed that whatever dataset it holds.
@@ -105,6 +107,7 @@ impl<'a> Workspace<'a> {
         let ([folder, scratch], (refusal, source, guarded, created, uploads, reported)) =
             (folders.map(PathBuf::from), Default::default());
         fs::create_dir(folder.join(BUILT))?;
+        share_one_malloc_arena();
         let list_bytes = memory_bytes / 4;
         Ok(Self {
             options,
@@ -113,6 +116,7 @@ impl<'a> Workspace<'a> {
             width,
             refusal,
             attempt,
+            pool: ThreadPoolBuilder::new().num_threads(threads as usize).build()?.into(),
             source,
             guarded,
             created,
@@ -124,13 +128,11 @@ impl<'a> Workspace<'a> {
     }
 
     fn run<T: Send>(&mut self, build: impl FnOnce(&mut Self) -> Result<T> + Send) -> Result<T> {
-        share_one_malloc_arena();
         let tight_bytes = if self.options.bucket.is_some() { BYTES_PER_THREAD } else { 2 * LEAST_CAP_BYTES };
         if Cap::of(self.options).is_some_and(|cap| cap.bytes < tight_bytes) {
             cap::keep_no_freed_memory();
         }
-        let threads = Limits::of(self.options).threads as usize;
-        rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(|| build(self))
+        self.pool.clone().install(|| build(self))
     }
 
     /// Refuses a file or a table of the source that has another version than at the start. One that is absent has none.

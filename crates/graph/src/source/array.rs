@@ -1,5 +1,6 @@
 //! Numeric arrays on disk, read by position and converted from whatever type they are stored in.
 
+use std::fmt;
 use std::io::{BufWriter, Write};
 use std::marker::PhantomData;
 use std::ops::Range;
@@ -105,6 +106,23 @@ impl Array {
         Self { place: place.into(), shape, element: T::ELEMENT, big_endian: false, file, offset: 0 }
     }
 
+    /// An array of which `read` gives any rows whenever they are asked for.
+    pub fn computed<T: Stored>(
+        place: &str,
+        rows: u64,
+        width: usize,
+        read: impl Fn(Range<u64>) -> Result<Vec<T>> + Send + Sync + 'static,
+    ) -> Self {
+        let row_bytes = (width * size_of::<T>()).max(1) as u64;
+        let fill = move |into: &mut [u8], offset: u64| {
+            into.copy_from_slice(cast_slice(&read(
+                offset / row_bytes..(offset + into.len() as u64) / row_bytes,
+            )?));
+            Ok(())
+        };
+        Self::in_file::<T>(place, Arc::new(Computed(fill)), rows * width as u64, width)
+    }
+
     /// A column of zeros, which takes no room.
     pub fn zeros(workspace: &Workspace, place: &str, rows: u64) -> Result<Self> {
         let file = Arc::new(workspace.unchecked_file()?);
@@ -177,6 +195,21 @@ impl Array {
             bytes.chunks_mut(size_of::<S>()).for_each(<[u8]>::reverse);
         }
         Ok(stored.into_iter().map(convert).collect())
+    }
+}
+
+/// Only whole rows of it are read.
+struct Computed<F>(F);
+
+impl<F> fmt::Debug for Computed<F> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Computed")
+    }
+}
+
+impl<F: Fn(&mut [u8], u64) -> Result<()> + Send + Sync> ReadAt for Computed<F> {
+    fn fill(&self, into: &mut [u8], offset: u64) -> Result<()> {
+        self.0(into, offset)
     }
 }
 

@@ -179,13 +179,21 @@ impl Batch<'_> {
     }
 
     pub fn place_of(&self, row: usize) -> String {
-        format!("{}, row {}", self.path.display(), self.rows_before + row as u64 + 1)
+        place_of(self.path, self.rows_before + row as u64)
     }
 
-    #[cold]
     pub fn locate(&self, row: usize, error: anyhow::Error) -> anyhow::Error {
-        error
-            .downcast::<BadInput>()
-            .map_or_else(|other| other, |what| BadInput(format!("{}: {what}", self.place_of(row))).into())
+        locate(self.path, self.rows_before + row as u64, error)
     }
+}
+
+fn place_of(part: &Path, rows_before: u64) -> String {
+    format!("{}, row {}", part.display(), rows_before + 1)
+}
+
+/// Gives a [`BadInput`] the file and the number of its row.
+#[cold]
+pub(super) fn locate(part: &Path, rows_before: u64, error: anyhow::Error) -> anyhow::Error {
+    let located = |what| BadInput(format!("{}: {what}", place_of(part, rows_before))).into();
+    error.downcast::<BadInput>().map_or_else(|other| other, located)
 }

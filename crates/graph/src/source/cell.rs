@@ -2,10 +2,13 @@
 
 use std::borrow::Cow;
 
+use arrow_array::StringArray;
+use serde::{Deserialize, Serialize};
+
 use super::batch::Column;
 
 /// One value of a table.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Cell<'a> {
     Empty,
     Text(&'a str),
@@ -19,7 +22,31 @@ pub(super) enum Cell<'a> {
     /// A value of another type.
     Printed(&'a str),
     /// The rows of a column from one to before another.
+    #[serde(skip)]
     List(&'a Column, [u32; 2]),
+}
+
+/// A cell as one task hands it to other processes. A list keeps only the names in it.
+#[derive(Serialize, Deserialize)]
+pub(super) enum SavedCell<'a> {
+    Plain(#[serde(borrow)] Cell<'a>),
+    List(Vec<String>),
+}
+
+impl<'a> SavedCell<'a> {
+    pub fn of(cell: Cell<'a>) -> Self {
+        cell.elements().map_or(Self::Plain(cell), Self::List)
+    }
+
+    pub fn with<T>(&self, visit: impl FnOnce(Cell) -> T) -> T {
+        match self {
+            Self::Plain(cell) => visit(*cell),
+            Self::List(names) => visit(Cell::List(
+                &Column::Printed(StringArray::from_iter_values(names)),
+                [0, names.len() as u32],
+            )),
+        }
+    }
 }
 
 impl<'a> Cell<'a> {

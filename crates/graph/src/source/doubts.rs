@@ -4,6 +4,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use stratum_base::bad_input;
 
 use super::cell::Cell;
@@ -52,6 +53,7 @@ pub(super) fn check_placeholders(place: &str, tally: &Tally, meant: &[String]) -
 }
 
 /// The two outermost of some numbers that differ, on one side of zero.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Outermost {
     sign: f32,
     /// Times that sign, the greater first.
@@ -74,6 +76,12 @@ impl Outermost {
         if outward > second && outward != first {
             self.values = [first.max(outward), first.min(outward)];
         }
+    }
+
+    pub fn merge(&mut self, later: Self) {
+        let written = if later.values[0] > self.values[0] { later.written } else { self.written.clone() };
+        later.values.into_iter().for_each(|it| self.see(self.sign * it, &[]));
+        self.written = written;
     }
 
     /// Refuses a row of nines far beyond all other labels, as surveys write for a missing one.

@@ -1,8 +1,10 @@
-//! Turns the tables of edges into arrays. Their units are tasks that workers share, unless ends become vertices:
-//! those are numbered in the order of all rows.
+//! Turns the tables of edges into arrays. Their units are tasks that workers share.
+//!
+//! Ends that become vertices are numbered in the order of all rows. Workers find those first. A process that is alone
+//! numbers them as it goes, since its table may be a pipe, or one file of text that is slow to read twice.
 
 use std::collections::HashMap;
-use std::io::{self, BufReader, Write};
+use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,8 +19,10 @@ use super::ids::Ids;
 use super::links::{Extras, Found, Links, are_typed};
 use super::names::Coding;
 use super::scan::{Reader, Turns, Unit};
+use super::spool::Spool;
 use super::tables::{place, require_somewhere, those_present};
-use super::{Array, Tables};
+use super::{Array, Tables, new_ends};
+use crate::Sharing;
 use crate::names::{Columns, EDGE_TYPES_FILE};
 use crate::scratch::ScratchFile;
 use crate::tasks::{Blob, Output, ReadAt};
@@ -53,10 +57,9 @@ pub(super) fn read_edges(
     let is_typed = are_typed(edges)?;
     let edges = edges.iter().map(EdgeTable::new).collect::<Result<Vec<_>>>()?;
     let mut type_names = Coding::new(workspace, EDGE_TYPES_FILE, tables.similar_names);
-    let ([sources, targets, weights, types], blocks) = match tables.adds_ends() {
-        true => read_in_order(workspace, &edges, ids, &mut type_names)?,
-        false => read_as_tasks(workspace, &edges, ids, &mut type_names)?,
-    };
+    let is_in_order = tables.adds_ends() && workspace.options.sharing == Sharing::Alone;
+    let read = if is_in_order { read_in_order } else { read_as_tasks };
+    let ([sources, targets, weights, types], blocks) = read(workspace, &edges, ids, &mut type_names)?;
     columns.edge_attr = blocks.iter().flat_map(|block| block.spans.clone()).collect();
     if tables.weight_column.is_some() && edges.iter().any(|it| it.weight.is_none()) {
         let own_type = |it: &EdgeTable| it.links.own_type.clone().filter(|_| tables.type_column.is_none());
@@ -81,13 +84,16 @@ fn read_in_order(
     ids: &mut Ids,
     type_names: &mut Coding,
 ) -> Result<Stored> {
-    let (mut files, mut blocks) = (scratch_files(workspace)?, Vec::new());
+    let (mut files, mut blocks) = (scratch_files::<4>(workspace)?, Vec::new());
     for table in edges {
         let (features, mut rows) = (table.features(workspace)?, 0);
         table.links.scan(workspace, table.extras(&features), ids, type_names, |mut found| {
             features.write(rows, &found.features)?;
             rows += found.len() as u64;
-            table.append(&mut found, &mut files)
+            Ok(files
+                .iter_mut()
+                .zip(table.columns(&mut found))
+                .try_for_each(|(file, bytes)| file.write_all(bytes))?)
         })?;
         blocks.push(features.finish(rows, table.links.own_type.as_deref()));
     }
@@ -107,10 +113,13 @@ struct Note {
 fn read_as_tasks(
     workspace: &Workspace,
     edges: &[EdgeTable],
-    ids: &Ids,
+    ids: &mut Ids,
     type_names: &mut Coding,
 ) -> Result<Stored> {
     let features = edges.iter().map(|it| it.features(workspace)).collect::<Result<Vec<_>>>()?;
+    for (table, features) in edges.iter().zip(&features).filter(|it| it.0.links.tables.adds_ends()) {
+        new_ends::add_all(workspace, table.links, table.extras(features), ids)?;
+    }
     let units = Vec::from_iter(edges.iter().map(|it| it.links.table.units()));
     let (mut tasks, mut threads, mut spare_bytes) = (Vec::new(), usize::MAX, u64::MAX);
     for (at, table) in edges.iter().enumerate() {
@@ -177,23 +186,22 @@ impl<'a> EdgeTable<'a> {
     }
 
     fn extras(&'a self, features: &'a Features) -> Extras<'a> {
-        Extras { weight: self.weight, split: None, features: Some((&self.feature_columns, features)) }
+        Extras { weight: self.weight, features: Some((&self.feature_columns, features)), ..Extras::default() }
     }
 
-    /// Writes sources, targets, weights, types and features, as far as there are `files`.
-    fn append(&self, found: &mut Found, files: &mut [ScratchFile]) -> Result<()> {
+    /// Sources, targets, weights, types and features.
+    fn columns<'f>(&self, found: &'f mut Found) -> [&'f [u8]; 5] {
         if self.links.tables.weight_column.is_some() {
             found.weights.resize(found.len(), 1.0);
         }
         let Found { ends: [sources, targets], weights, types, features, .. } = found;
-        let columns = [
+        [
             cast_slice(sources),
             cast_slice(targets),
             cast_slice(weights),
             cast_slice(types),
             cast_slice(features),
-        ];
-        Ok(files.iter_mut().zip(columns).try_for_each(|(file, bytes)| file.write_all(bytes))?)
+        ]
     }
 
     /// One task. Its output has a section for each column.
@@ -206,7 +214,8 @@ impl<'a> EdgeTable<'a> {
         spare_bytes: u64,
         output: &mut Output,
     ) -> Result<Note> {
-        let (links, extras, mut files) = (self.links, self.extras(features), scratch_files::<5>(workspace)?);
+        let (links, mut spools) = (self.links, [(); 5].map(|()| Spool::new(workspace, spare_bytes)));
+        let extras = Extras { are_ends_added: links.tables.adds_ends(), ..self.extras(features) };
         let mut reader = Reader::new(&links.table, &links.wanted(extras), spare_bytes);
         let (mut note, mut numbers) = (Note::default(), HashMap::new());
         for unit in units {
@@ -225,13 +234,11 @@ impl<'a> EdgeTable<'a> {
                     }))
                 })?;
                 note.rows += found.len() as u64;
-                self.append(&mut found, &mut files).map(|()| true)
+                let mut columns = spools.iter_mut().zip(self.columns(&mut found));
+                columns.try_for_each(|(spool, bytes)| spool.extend(bytes)).map(|()| true)
             })?;
         }
-        for file in files {
-            io::copy(&mut BufReader::with_capacity(1 << 18, file.reader()), output)?;
-            output.end_section();
-        }
+        spools.into_iter().try_for_each(|it| it.finish(output))?;
         note.linked_totals.sort_unstable();
         note.linked_totals.dedup();
         Ok(note)

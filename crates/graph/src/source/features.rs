@@ -1,22 +1,18 @@
 //! Collects the features in some columns of a table, and lays those of several tables side by side.
 
-use std::io::Write;
-use std::ops::Range;
 use std::slice;
 use std::sync::Arc;
 
 use anyhow::Result;
 use stratum_base::bad_input;
 
+use super::Array;
 use super::batch::Batch;
 use super::cell::Cell;
-use super::row_numbers::may_number_a_row;
-use super::scan::{Reader, Turns, Unit};
 use super::table::Table;
-use super::{Array, ArrayWriter};
 use crate::names::Span;
 use crate::scratch::ScratchFile;
-use crate::tasks::ReadAt;
+use crate::tasks::Blob;
 use crate::workspace::Workspace;
 
 /// One table's features.
@@ -34,20 +30,21 @@ impl Block {
     }
 
     /// The same without the columns that are not `kept`.
-    pub fn keeping(self, workspace: &Workspace, kept: &[bool]) -> Result<Self> {
-        let Some(all) = self.values.as_ref().filter(|_| kept.contains(&false)) else { return Ok(self) };
+    pub fn keeping(self, kept: &[bool]) -> Self {
+        let Some(all) = self.values.clone().filter(|_| kept.contains(&false)) else { return self };
         let spans = || self.spans.iter().zip(kept);
         let stays = Vec::from_iter(spans().flat_map(|(span, &stays)| std::iter::repeat_n(stays, span.width)));
-        let (mut values, width) = (ArrayWriter::new(workspace)?, stays.iter().filter(|&&it| it).count());
-        for rows in workspace.tasks(self.rows, 12 * all.width()) {
-            let read = all.floats(&[rows])?.into_iter().zip(stays.iter().cycle());
-            values.extend(&Vec::from_iter(read.filter_map(|(value, stays)| stays.then_some(value))))?;
-        }
-        Ok(Self {
+        let (place, width) = (all.place.clone(), stays.iter().filter(|&&it| it).count());
+        let read = move |rows| {
+            let (mut values, mut stays) = (all.floats(&[rows])?, stays.iter().cycle());
+            values.retain(|_| stays.next() == Some(&true));
+            Ok(values)
+        };
+        Self {
             rows: self.rows,
-            values: (width > 0).then(|| values.finish(&all.place, width)).transpose()?,
+            values: (width > 0).then(|| Array::computed(&place, self.rows, width, read)),
             spans: spans().filter(|(_, stays)| **stays).map(|(span, _)| span.clone()).collect(),
-        })
+        }
     }
 }
 
@@ -125,35 +122,12 @@ impl Features {
         )
     }
 
-    /// Has workers read them all between them, from a table that is Parquet. Says of each column whether it may hold row
-    /// numbers.
-    pub fn read_as_tasks(
-        &mut self,
-        workspace: &Workspace,
-        table: &Table,
-        vertices: u64,
-    ) -> Result<Vec<bool>> {
-        let (wanted, units) = (Vec::from_iter(self.columns.iter().map(|it| it.at)), table.units());
-        let (threads, spare_bytes) = table.share_memory(workspace, &wanted, vertices, usize::MAX)?;
-        let (tasks, turns) = (Vec::from_iter(Unit::tasks(&units)), Turns::for_so_many(threads));
-        let results = workspace.steps().run("reading features", &tasks, |units, output| {
-            let (_turn, mut reader) = (turns.take()?, Reader::new(table, &wanted, spare_bytes));
-            let mut may_count = vec![true; wanted.len()];
-            for unit in *units {
-                reader.read(workspace, unit, |batch| {
-                    workspace.report_again()?;
-                    output.write_all(bytemuck::cast_slice(&self.of(&batch)?))?;
-                    for (may, &at) in may_count.iter_mut().zip(&wanted) {
-                        *may &= batch.cell(at, 0).number().is_some_and(may_number_a_row);
-                    }
-                    Ok(true)
-                })?;
-            }
-            output.end_section();
-            Ok(may_count)
-        })?;
-        self.values.iter_mut().for_each(|(array, _)| array.file = Arc::new(results.files.section(0)));
-        Ok((0..wanted.len()).map(|column| results.notes.iter().all(|it| it[column])).collect())
+    /// The same with the `values` that tasks have written.
+    pub fn stored_in(mut self, values: Blob) -> Self {
+        if let Some((array, _)) = &mut self.values {
+            array.file = Arc::new(values);
+        }
+        self
     }
 
     /// Stores the rows from `position` on.
@@ -199,30 +173,16 @@ pub(super) fn side_by_side(place: &str, blocks: &[Block]) -> Option<Array> {
     if width == 0 || blocks.len() == 1 {
         return blocks.last().and_then(|block| block.values.clone());
     }
-    Some(Array::in_file::<f32>(place, Arc::new(SideBySide { placed, width }), rows * width as u64, width))
-}
-
-#[derive(Debug)]
-struct SideBySide {
-    /// Each table's features, with their rows and their first column.
-    placed: Vec<(Array, Range<u64>, usize)>,
-    width: usize,
-}
-
-impl ReadAt for SideBySide {
-    /// Only whole rows are read.
-    fn fill(&self, into: &mut [u8], offset: u64) -> Result<()> {
-        let row_bytes = 4 * self.width;
-        let [start, end] = [offset, offset + into.len() as u64].map(|at| at / row_bytes as u64);
-        into.fill(0);
-        for (values, rows, column) in &self.placed {
-            let [first, last] = [start, end].map(|row| row.clamp(rows.start, rows.end));
+    Some(Array::computed(place, rows, width, move |wanted| {
+        let mut all = vec![0f32; wanted.clone().count() * width];
+        for (values, rows, column) in &placed {
+            let [first, last] = [wanted.start, wanted.end].map(|row| row.clamp(rows.start, rows.end));
             let read = values.floats(slice::from_ref(&(first - rows.start..last - rows.start)))?;
-            let places = into.chunks_mut(row_bytes).skip(first.saturating_sub(start) as usize);
+            let places = all.chunks_mut(width).skip(first.saturating_sub(wanted.start) as usize);
             for (place, row) in places.zip(read.chunks(values.width() as usize)) {
-                place[4 * column..][..4 * row.len()].copy_from_slice(bytemuck::cast_slice(row));
+                place[*column..][..row.len()].copy_from_slice(row);
             }
         }
-        Ok(())
-    }
+        Ok(all)
+    }))
 }

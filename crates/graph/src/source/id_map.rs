@@ -1,19 +1,29 @@
 //! A hash table from ids to vertices, in which a lookup touches one cache line.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytemuck::{Pod, Zeroable};
+use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::cell::Cell;
+use crate::workspace::PASS_ROWS;
 
-const VACANT: Slot = Slot { key: Key([0; 3]), vertex: u32::MAX };
 const GOLDEN_RATIO: u128 = 0xf39c_c060_5ced_c834_9e37_79b9_7f4a_7c15;
 /// So many lookups wait for memory together.
 const OVERLAPPED: usize = 64;
 
 /// 96 bits of the hash of an id and its kind. Among a billion ids, two share them with a chance of 10^-11.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Pod, Zeroable)]
+#[repr(C)]
 pub(super) struct Key([u32; 3]);
 
 impl Key {
+    /// Its first two words, which are never both 0.
+    fn head(self) -> u64 {
+        (u64::from(self.0[1]) << 32 | u64::from(self.0[0])).max(1)
+    }
+
     /// An integer has the key of its digits, without being written out.
     #[inline]
     pub fn of(kind: usize, id: Cell) -> Self {
@@ -35,47 +45,52 @@ impl Key {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Slot {
-    key: Key,
-    vertex: u32,
-}
+/// The first two words of a key, and its third with one more than its vertex. Both are 0 while it is vacant.
+#[derive(Default)]
+struct Slot([AtomicU64; 2]);
 
-/// Open addressing with linear probing, at most three quarters full.
+/// Open addressing with linear probing, at most three quarters full. Many threads may fill it at once.
 pub(super) struct IdMap {
     slots: Vec<Slot>,
-    count: u32,
 }
 
 impl IdMap {
     pub fn new() -> Self {
-        Self { slots: vec![VACANT; 1 << 10], count: 0 }
+        Self::of_size(1 << 10)
     }
 
-    pub fn count(&self) -> u32 {
-        self.count
+    fn of_size(count: usize) -> Self {
+        let mut slots = Vec::with_capacity(count);
+        prefer_huge_pages(slots.spare_capacity_mut());
+        slots.par_extend((0..count).into_par_iter().with_min_len(PASS_ROWS).map(|_| Slot::default()));
+        Self { slots }
     }
 
-    fn home(&self, Key([low, high, _]): Key) -> usize {
-        (((u128::from(high) << 32 | u128::from(low)) * self.slots.len() as u128) >> 64) as usize
+    fn home(&self, head: u64) -> usize {
+        ((u128::from(head) * self.slots.len() as u128) >> 64) as usize
     }
 
-    /// The slot that has a key, or else the one that would get it.
-    fn place(&self, key: Key) -> usize {
-        let mut at = self.home(key);
-        while self.slots[at].key != key && self.slots[at].vertex != VACANT.vertex {
-            at = if at + 1 == self.slots.len() { 0 } else { at + 1 };
-        }
-        at
+    fn after(&self, at: usize) -> usize {
+        if at + 1 == self.slots.len() { 0 } else { at + 1 }
     }
 
+    /// Nobody may be filling it.
     pub fn find(&self, key: Key) -> Option<u32> {
-        Some(self.slots[self.place(key)].vertex).filter(|&it| it != VACANT.vertex)
+        let mut at = self.home(key.head());
+        loop {
+            let [head, tail] = self.slots[at].0.each_ref().map(|it| it.load(Relaxed));
+            if head == 0 || head == key.head() && (tail >> 32) as u32 == key.0[2] {
+                return (tail as u32).checked_sub(1);
+            }
+            at = self.after(at);
+        }
     }
 
     /// Brings some keys' slots into the cache. No branch depends on these loads, so they overlap.
-    pub fn prefetch(&self, keys: &[Key]) {
-        std::hint::black_box(keys.iter().fold(0, |any, &key| any | self.slots[self.home(key)].vertex));
+    fn prefetch(&self, keys: &[Key]) {
+        std::hint::black_box(
+            keys.iter().fold(0, |any, key| any | self.slots[self.home(key.head())].0[0].load(Relaxed)),
+        );
     }
 
     pub fn find_all(&self, keys: &[Key]) -> Vec<Option<u32>> {
@@ -87,27 +102,73 @@ impl IdMap {
         found
     }
 
-    pub fn reserve(&mut self, more: usize) {
-        let needed = (self.count as usize + more).div_ceil(3) * 4;
+    /// Makes room for `more` keys beside those that it has `held`.
+    pub fn reserve(&mut self, held: u32, more: usize) {
+        let needed = (held as usize + more).div_ceil(3) * 4;
         if needed > self.slots.len() {
             // Both tables together take up to 56 bytes a vertex, which is within import's 64.
-            let larger = vec![VACANT; needed.max(self.slots.len() / 8 * 13).max(2 * more)];
-            for slot in
-                std::mem::replace(&mut self.slots, larger).into_iter().filter(|it| it.vertex != VACANT.vertex)
-            {
-                let at = self.place(slot.key);
-                self.slots[at] = slot;
-            }
+            let larger = Self::of_size(needed.max(self.slots.len() / 8 * 13).max(2 * more));
+            let taken = std::mem::replace(self, larger).slots.into_par_iter().with_min_len(PASS_ROWS);
+            let taken = taken.map(|it| it.0.map(AtomicU64::into_inner)).filter(|it| it[0] != 0);
+            taken.for_each(|words| _ = self.put(words));
         }
     }
 
-    /// Gives a key the next vertex, unless it has one.
-    pub fn insert(&mut self, key: Key) -> Option<u32> {
-        self.reserve(1);
-        let (at, vertex) = (self.place(key), self.count);
-        (self.slots[at].vertex == VACANT.vertex).then(|| {
-            (self.slots[at], self.count) = (Slot { key, vertex }, vertex + 1);
-            vertex
-        })
+    /// Gives the vertices from `first` on these keys, for which there must be room. Of all vertices that any threads give one
+    /// key, the least keeps it, and each other is returned to some thread, unless a lesser one is.
+    pub fn insert_all(&self, first: u32, keys: &[Key]) -> Option<u32> {
+        let (mut vertices, mut repeat) = (u64::from(first).., None);
+        for keys in keys.chunks(OVERLAPPED) {
+            self.prefetch(keys);
+            let put =
+                |(key, vertex): (&Key, u64)| self.put([key.head(), u64::from(key.0[2]) << 32 | (vertex + 1)]);
+            repeat = keys.iter().zip(&mut vertices).filter_map(put).chain(repeat).min();
+        }
+        repeat
     }
+
+    /// Returns the greater vertex, if the key had one.
+    fn put(&self, [head, tail]: [u64; 2]) -> Option<u32> {
+        let mut at = self.home(head);
+        loop {
+            let [first, second] = &self.slots[at].0;
+            let Err(found) = first.fetch_update(Relaxed, Relaxed, |it| (it == 0).then_some(head)) else {
+                second.store(tail, Relaxed);
+                return None;
+            };
+            if found == head {
+                // The thread that took the slot is about to write this.
+                while second.load(Relaxed) == 0 {
+                    std::thread::yield_now();
+                }
+                if second.load(Relaxed) >> 32 == tail >> 32 {
+                    return Some(second.fetch_min(tail, Relaxed).max(tail) as u32 - 1);
+                }
+            }
+            at = self.after(at);
+        }
+    }
+}
+
+/// With small pages, nearly every lookup in a large table also misses the cache of addresses.
+fn prefer_huge_pages<T>(memory: &mut [T]) {
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+    let start = memory.as_mut_ptr().cast::<u8>();
+    let skipped = start.align_offset(HUGE_PAGE_BYTES);
+    let bytes = size_of_val(memory).saturating_sub(skipped) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    // SAFETY: the range is empty or lies within `memory`, and this advice changes no content. A refusal costs only time.
+    unsafe { libc::madvise(start.wrapping_add(skipped).cast(), bytes, libc::MADV_HUGEPAGE) };
+}
+
+#[test]
+fn threads_that_fill_it_in_any_order_find_the_first_repeat() {
+    let id = |vertex: i64| if vertex > 70_000 && vertex % 7 == 3 { vertex % 1000 } else { vertex };
+    let (keys, mut map) =
+        (Vec::from_iter((0..200_000).map(|it| Key::of(0, Cell::Integer(id(it))))), IdMap::new());
+    map.reserve(0, keys.len());
+    let pieces = keys.par_chunks(100).enumerate().rev();
+    assert_eq!(pieces.filter_map(|(at, keys)| map.insert_all(100 * at as u32, keys)).min(), Some(70_003));
+    map.reserve(200_000, 300_000);
+    assert!(map.find_all(&keys).into_iter().eq((0..200_000).map(|it| Some(id(it) as u32))));
+    assert_eq!(map.find(Key::of(1, Cell::Integer(5))), None);
 }

@@ -7,6 +7,8 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::Result;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use stratum_base::bad_input;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,10 +17,12 @@ use super::cell::{Cell, whole_part};
 use super::id_map::{IdMap, Key};
 use super::names::check_name;
 use super::table::Table;
+use crate::Sharing;
 use crate::meta::MAX_VERTICES;
 use crate::names::IDS_FILE;
 use crate::scratch::ScratchFile;
-use crate::workspace::Workspace;
+use crate::tasks::Blob;
+use crate::workspace::{Workspace, ranges};
 
 /// What a spreadsheet calls the row of sums below a table.
 const TOTALS: [&str; 5] = ["total", "totals", "grand total", "sum", "average"];
@@ -26,7 +30,9 @@ const TOTALS: [&str; 5] = ["total", "totals", "grand total", "sum", "average"];
 /// The ids of one table of vertices after another, and then those that only edges or pairs have.
 pub(super) struct Ids {
     map: IdMap,
-    file: BufWriter<ScratchFile>,
+    count: u32,
+    /// A worker has none, as only the leader's becomes part of the dataset.
+    file: Option<BufWriter<ScratchFile>>,
     kinds: Vec<Kind>,
     /// The kind of each vertex that is in no table.
     unlisted: Vec<u16>,
@@ -48,19 +54,56 @@ struct Kind {
     path: PathBuf,
     /// The name of its column of ids, if its first line might have been a row.
     doubted_header: Option<String>,
-    /// What follows the digits, such as nothing or `.0`, while all ids are whole numbers that are written alike.
+    /// As in [`Spellings`].
     fraction: Option<String>,
-    has_rows: bool,
     /// The last row, if it is called as a row of sums is, and whether anything is linked to it.
     total: Option<(u32, AtomicBool)>,
 }
 
+/// How the ids in some consecutive rows of a table are written.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Spellings {
+    pub rows: u64,
+    /// What follows the digits, such as nothing or `.0`, while all ids are whole numbers that are written alike.
+    fraction: Option<String>,
+    /// All that has followed the digits of a whole number.
+    fractions: BTreeSet<String>,
+    /// Whether the last row is called as a row of sums is.
+    ends_in_total: bool,
+}
+
+impl Spellings {
+    pub fn see(&mut self, id: &str, has_split: bool) {
+        let fraction = fraction_of(id);
+        if let Some(new) = fraction.filter(|it| !self.fractions.contains(*it)) {
+            self.fractions.insert(new.into());
+        }
+        self.follow(1, fraction, !has_split && TOTALS.iter().any(|it| it.eq_ignore_ascii_case(id)));
+    }
+
+    pub fn append(&mut self, later: Self) {
+        if later.rows > 0 {
+            self.follow(later.rows, later.fraction.as_deref(), later.ends_in_total);
+            self.fractions.extend(later.fractions);
+        }
+    }
+
+    fn follow(&mut self, rows: u64, fraction: Option<&str>, ends_in_total: bool) {
+        if self.rows == 0 {
+            self.fraction = fraction.map(Into::into);
+        }
+        self.fraction.take_if(|usual| Some(usual.len()) != fraction.map(str::len));
+        (self.rows, self.ends_in_total) = (self.rows + rows, ends_in_total);
+    }
+}
+
 impl Ids {
     pub fn new(workspace: &Workspace, are_hashed: bool) -> Result<Self> {
-        let file = BufWriter::with_capacity(1 << 16, workspace.create(IDS_FILE)?);
+        let file = (workspace.options.sharing != Sharing::Worker).then(|| workspace.create(IDS_FILE));
         Ok(Self {
             map: IdMap::new(),
-            file,
+            count: 0,
+            file: file.transpose()?.map(|it| BufWriter::with_capacity(1 << 16, it)),
             kinds: Vec::new(),
             unlisted: Vec::new(),
             hashes: are_hashed.then(Vec::new),
@@ -71,7 +114,11 @@ impl Ids {
     }
 
     pub fn count(&self) -> u32 {
-        self.map.count()
+        self.count
+    }
+
+    pub fn are_hashed(&self) -> bool {
+        self.hashes.is_some()
     }
 
     /// A number that depends on a vertex's id alone. The ids must be hashed.
@@ -79,11 +126,8 @@ impl Ids {
         self.hashes.as_ref().expect("pairs are drawn")[vertex as usize]
     }
 
-    /// Returns the number of the kind, for [`keys_of`].
+    /// Returns the number of the kind, for its keys.
     pub fn begin_table(&mut self, name: Option<&str>, table: &Table, id_column: usize) -> usize {
-        // A damaged footer may claim any number of rows.
-        self.map
-            .reserve(table.count().unwrap_or(0).min(table.parts.iter().map(|it| it.bytes).sum()) as usize);
         let doubted_header = table.is_header_assumed().then(|| table.columns[id_column].clone());
         self.kinds.push(Kind {
             name: name.map(Into::into),
@@ -101,22 +145,40 @@ impl Ids {
         }
     }
 
-    pub fn prefetch(&self, keys: &[Key]) {
-        self.map.prefetch(keys);
+    /// Numbers the rows of the latest table on all threads, from what its tasks have written. Returns the first row whose
+    /// id was given before.
+    pub fn add_table(&mut self, workspace: &Workspace, [keys, hashes]: [Blob; 2]) -> Result<Option<u64>> {
+        let (first, key_bytes) = (self.count, size_of::<Key>() as u64);
+        let rows = keys.bytes() / key_bytes;
+        check_count(u64::from(first) + rows)?;
+        workspace.room_beside(u64::from(first) + rows)?;
+        workspace.check_room_for_arrays(rows, 32)?;
+        self.map.reserve(first, rows as usize);
+        let at_once = (workspace.scan_bytes() / key_bytes).min(1 << 16);
+        let repeats = ranges(rows, at_once).into_par_iter().map(|rows| {
+            workspace.report_again()?;
+            Ok(self.map.insert_all(first + rows.start as u32, &keys.read(rows)?))
+        });
+        let repeat = repeats.collect::<Result<Vec<_>>>()?.into_iter().flatten().min();
+        self.count += rows as u32;
+        if let Some(all) = &mut self.hashes {
+            all.extend(hashes.load::<u32>()?);
+        }
+        Ok(repeat.map(|vertex| u64::from(vertex - first)))
     }
 
-    /// Adds a vertex to the latest table.
-    pub fn add(&mut self, id: &str, key: Key, has_split: bool) -> Result<()> {
-        let vertex = self.insert(self.kinds.len() - 1, id, key)?;
+    /// Ends that table, whose rows are all sound. `lines` has its ids.
+    pub fn end_table(&mut self, workspace: &Workspace, spellings: Spellings, lines: Blob) -> Result<()> {
         let kind = self.kinds.last_mut().expect("a table was begun");
-        let fraction = whole_part(id).map(|digits| &id[digits.len()..]);
-        if !std::mem::replace(&mut kind.has_rows, true) {
-            kind.fraction = fraction.map(Into::into);
-        }
-        kind.fraction.take_if(|usual| Some(usual.len()) != fraction.map(str::len));
-        let is_total = !has_split && TOTALS.iter().any(|it| it.eq_ignore_ascii_case(id));
-        kind.total = is_total.then(|| (vertex, AtomicBool::new(false)));
-        Ok(())
+        kind.fraction = spellings.fraction;
+        kind.total = spellings.ends_in_total.then(|| (self.count - 1, AtomicBool::new(false)));
+        self.fractions.extend(spellings.fractions);
+        // All tables come before the first id that is written through the buffer.
+        let Some(file) = self.file.as_ref().map(BufWriter::get_ref) else { return Ok(()) };
+        let (start, spans) = (file.bytes(), ranges(lines.bytes(), workspace.scan_bytes()));
+        spans
+            .into_par_iter()
+            .try_for_each(|span| Ok(file.write_at(&lines.read(span.clone())?, start + span.start)?))
     }
 
     /// Adds a vertex that [`Self::find`] does not know.
@@ -135,29 +197,19 @@ impl Ids {
         }
         self.notations.extend(notation);
         self.unlisted.push(kind as u16);
-        self.insert(kind, id, Key::of(kind, Cell::Text(id)))
-    }
-
-    fn insert(&mut self, kind: usize, id: &str, key: Key) -> Result<u32> {
-        check_name(id)?;
-        if u64::from(self.count()) == MAX_VERTICES {
-            bad_input!("a graph may have {MAX_VERTICES} vertices at most; leave some out");
+        check_name(id).and_then(|()| check_count(u64::from(self.count) + 1))?;
+        self.map.reserve(self.count, 1);
+        if self.map.insert_all(self.count, &[Key::of(kind, Cell::Text(id))]).is_some() {
+            return refuse_repeat(id);
         }
-        let Some(vertex) = self.map.insert(key) else {
-            bad_input!("the id {id:?} was given before; keep one row for each vertex")
-        };
-        let digits = whole_part(id);
-        if let Some(fraction) = digits.map(|it| &id[it.len()..]).filter(|it| !self.fractions.contains(*it)) {
-            self.fractions.insert(fraction.into());
+        if let Some(new) = fraction_of(id).filter(|it| !self.fractions.contains(*it)) {
+            self.fractions.insert(new.into());
         }
-        if let Some(hashes) = &mut self.hashes {
-            hashes
-                .push(xxh3_64(qualified(self.kinds[kind].name.as_deref(), digits.unwrap_or(id)).as_bytes())
-                    as u32);
-        }
-        let prefix = self.kinds[kind].name.iter().flat_map(|name| [name, ":"]);
-        prefix.chain([id, "\n"]).try_for_each(|it| self.file.write_all(it.as_bytes()))?;
-        Ok(vertex)
+        let name = self.kinds[kind].name.as_deref();
+        self.hashes.iter_mut().for_each(|all| all.push(hash_of(name, id)));
+        self.file.iter_mut().try_for_each(|file| writeln!(file, "{}", qualified(name, id)))?;
+        self.count += 1;
+        Ok(self.count - 1)
     }
 
     /// The kind of each vertex that is in no table.
@@ -245,12 +297,33 @@ impl Ids {
                 kind.path.display()
             );
         }
-        Ok(self.file.flush()?)
+        Ok(self.file.iter_mut().try_for_each(Write::flush)?)
     }
 }
 
-pub(super) fn keys_of(kind: usize, column: &Column, rows: usize) -> Vec<Key> {
+fn keys_of(kind: usize, column: &Column, rows: usize) -> Vec<Key> {
     (0..rows).map(|row| Key::of(kind, column.cell(row))).collect()
+}
+
+/// A number that depends on an id and its kind alone.
+pub(super) fn hash_of(kind: Option<&str>, id: &str) -> u32 {
+    xxh3_64(qualified(kind, whole_part(id).unwrap_or(id)).as_bytes()) as u32
+}
+
+/// What follows the digits of a whole number.
+fn fraction_of(id: &str) -> Option<&str> {
+    whole_part(id).map(|digits| &id[digits.len()..])
+}
+
+fn check_count(vertices: u64) -> Result<()> {
+    if vertices > MAX_VERTICES {
+        bad_input!("a graph may have {MAX_VERTICES} vertices at most; leave some out");
+    }
+    Ok(())
+}
+
+pub(super) fn refuse_repeat<T>(id: &str) -> Result<T> {
+    bad_input!("the id {id:?} was given before; keep one row for each vertex")
 }
 
 /// Whether an id is a float, or is written as one, that may have lost digits.

@@ -12,8 +12,9 @@ use stratum_base::{bad_input, warn};
 
 use super::cell::Cell;
 use super::doubts::{
-    NAMES_OR_QUANTITIES, Outermost, check_are_classes, check_are_quantities, check_placeholders, find_list,
+    NAMES_OR_QUANTITIES, check_are_classes, check_are_quantities, check_placeholders, find_list,
 };
+use super::label_rows::Seen;
 use super::lists::{check_are_names, is_flag, names_in, within_brackets};
 use super::names::Coding;
 use super::{Array, ArrayWriter, Tables};
@@ -26,24 +27,18 @@ const COMPARED_SPELLINGS: usize = 1 << 12;
 /// In the place of a count of terms.
 const UNLABELLED: i64 = -1;
 
-/// Collects the labels of each row, with NaN for none.
+/// Gives labels to the texts that [`super::label_rows`] has listed, with NaN for none.
 pub(super) struct LabelColumns<'a> {
     workspace: &'a Workspace<'a>,
     tables: &'a Tables,
     classes: Coding<'a>,
     values: ArrayWriter<f32>,
-    row: Vec<f32>,
-    outermost: [Outermost; 2],
+    seen: Seen,
     width: Width,
     /// Of each of several columns.
     widths: Vec<Width>,
-    /// Unlabelled rows that are not written yet, since only a labelled one tells how long a list is.
-    pending_rows: u64,
-    has_warned: bool,
-    /// The user's marks for a missing label that no cell has had.
-    unmet_marks: Vec<&'a String>,
-    /// Whether a cell has had one in another spelling.
-    has_respelled_marks: bool,
+    /// How many texts it has been given.
+    pub texts: u64,
     /// Whether a class has been a fraction, so that all numbers are names.
     has_codes: bool,
     /// How each of the first numbers was written and how many rows have it, by its bits.
@@ -86,14 +81,10 @@ impl<'a> LabelColumns<'a> {
             tables,
             classes: Coding::new(workspace, CLASSES_FILE, tables.similar_names),
             values: ArrayWriter::new(workspace)?,
-            row: Vec::new(),
-            outermost: Outermost::on_both_sides(),
+            seen: Seen::default(),
             width: Width::default(),
             widths: Vec::new(),
-            pending_rows: 0,
-            has_warned: false,
-            unmet_marks: tables.missing_labels.iter().collect(),
-            has_respelled_marks: false,
+            texts: 0,
             has_codes: false,
             spellings: HashMap::new(),
             are_typed_as_text: false,
@@ -101,68 +92,35 @@ impl<'a> LabelColumns<'a> {
         })
     }
 
-    /// Returns whether the row has a label.
-    pub fn push(&mut self, cells: &mut [Cell], is_left_out: bool) -> Result<bool> {
-        for cell in cells.iter_mut() {
-            *cell = match *cell {
-                cell if self.is_marked_missing(cell) => Cell::Empty,
-                Cell::Text(name) if self.tables.class_names.iter().any(|it| it == name) => Cell::Name(name),
-                cell => cell,
-            };
-        }
-        let cells = &*cells;
-        if let Some(marker) = cells.iter().find(|cell| cell.says_missing() && !matches!(cell, Cell::Empty))
-            && !std::mem::replace(&mut self.has_warned, true)
-        {
+    /// Takes in what the next task has seen.
+    pub fn merge(&mut self, later: Seen) {
+        self.seen.merge(later);
+        if let Some(marker) = &self.seen.marker {
             warn(format_args!(
-                "the label {:?} is taken as missing; if it is a class, name it with --class-name or rename it",
-                marker.text()
+                "the label {marker:?} is taken as missing; if it is a class, name it with --class-name or rename it"
             ));
         }
-        if let Some(terms) = &mut self.terms {
-            return terms.push(cells, &mut self.classes);
-        }
-        if cells.iter().all(|cell| cell.says_missing()) {
-            self.pending_rows += 1;
-            return Ok(false);
-        }
-        let mut row = std::mem::take(&mut self.row);
-        row.clear();
-        match (cells, self.workspace.options.task) {
-            (&[cell], task @ (None | Some(Task::Classes))) if cell.is_text() => {
-                row = self.class_or_number(cell, task)?;
-            }
-            _ => self.numbers(cells, &mut row)?,
-        }
-        self.width.check("labels", row.len())?;
-        self.write_pending()?;
-        self.values.extend(&row)?;
-        if !is_left_out {
-            for side in &mut self.outermost {
-                row.iter().for_each(|&it| side.see(it, cells));
-            }
-        }
-        self.row = row;
-        Ok(self.row.iter().any(|it| !it.is_nan()))
     }
 
-    /// Whether a whole number is written as a float depends on its writer and on the others in its column, so both match.
-    fn is_marked_missing(&mut self, cell: Cell) -> bool {
-        let is_spelled = |mark: &&String| **mark == cell.text();
-        // Among codes, `999.0` may be a class beside the mark `999`.
-        let may_be_a_code = cell.is_text() && self.workspace.options.task == Some(Task::Classes);
-        let is_respelled = |mark: &&String| {
-            !may_be_a_code
-                && cell.number().is_some_and(|it| it.fract() == 0.0 && mark.parse() == Ok(it))
-                && [mark, &*cell.text()].iter().any(|it| it.contains(['.', ',']))
-        };
-        let mut marks = self.tables.missing_labels.iter();
-        let Some(mark) = marks.clone().find(is_spelled).or_else(|| marks.find(is_respelled)) else {
-            return false;
-        };
-        self.has_respelled_marks |= !is_spelled(&mark);
-        self.unmet_marks.retain(|&it| it != mark);
-        true
+    /// Gives the next text that a task has listed its labels. It stands for so many `rows`.
+    pub fn push(&mut self, cell: Cell, is_left_out: bool, rows: u64) -> Result<()> {
+        (self.texts, self.classes.rows) = (self.texts + 1, rows);
+        if let Some(terms) = &mut self.terms {
+            return terms.push(cell, &mut self.classes);
+        }
+        let row = self.class_or_number(cell, self.workspace.options.task)?;
+        self.width.check(row.len())?;
+        if !is_left_out {
+            self.seen.see(&row, &[cell]);
+        }
+        self.values.extend(&row)
+    }
+
+    /// Refuses a task's first row of numbers, unless its columns are as wide as the earlier ones.
+    pub fn check_widths(&mut self, widths: &[usize]) -> Result<()> {
+        self.widths.resize_with(widths.len(), Width::default);
+        self.widths.iter_mut().zip(widths).try_for_each(|(width, &count)| width.check(count))?;
+        self.width.check(widths.iter().sum())
     }
 
     fn class_or_number(&mut self, cell: Cell, task: Option<Task>) -> Result<Vec<f32>> {
@@ -249,42 +207,17 @@ impl<'a> LabelColumns<'a> {
             self.spellings.entry(number.to_bits()).or_insert_with(|| (text.into(), 0));
         }
         let (first, rows) = self.spellings.get_mut(&number.to_bits())?;
-        *rows += 1;
+        *rows += self.classes.rows;
         Some(first)
     }
 
-    fn numbers(&mut self, cells: &[Cell], row: &mut Vec<f32>) -> Result<()> {
-        self.widths.resize_with(cells.len(), Width::default);
-        for (&cell, width) in cells.iter().zip(&mut self.widths) {
-            let (held, cell) = (row.len(), if cell.says_missing() { Cell::Empty } else { cell });
-            if !cell.push_numbers(row) {
-                let text = cell.text();
-                let Some(numbers) = listed_numbers(&text).or_else(|| flag(&text).map(|it| vec![it])) else {
-                    bad_input!(
-                        "the label {text:?} is not a number{}; only a single column of labels may hold names, as \
-                         classes or with --label-separator",
-                        cell.comma_advice()
-                    )
-                };
-                row.splice(held.., numbers);
-            }
-            width.check("labels", row.len() - held)?;
-        }
-        Ok(())
-    }
-
-    fn write_pending(&mut self) -> Result<()> {
-        let count = std::mem::take(&mut self.pending_rows) * self.width.get() as u64;
-        (0..count).try_for_each(|_| self.values.extend(&[f32::NAN]))
-    }
-
-    pub fn finish(mut self, place: &str) -> Result<Array> {
-        self.write_pending()?;
+    /// Returns the labels of each text.
+    pub fn finish(self, place: &str) -> Result<Array> {
         self.classes.finish()?;
-        if self.has_respelled_marks {
+        if self.seen.has_respelled_marks {
             self.workspace.differs_since(1)?;
         }
-        for mark in self.unmet_marks {
+        for mark in self.tables.missing_labels.iter().filter(|it| !self.seen.met_marks.contains(*it)) {
             warn(format_args!(
                 "none of {place} is {mark:?}, which --missing-label names; check its spelling"
             ));
@@ -314,7 +247,7 @@ impl<'a> LabelColumns<'a> {
         }
         if self.workspace.options.task.is_none() {
             check_are_classes(place, &names)?;
-            self.outermost.iter().try_for_each(|it| it.check_is_no_placeholder(place))?;
+            self.seen.outermost.iter().try_for_each(|it| it.check_is_no_placeholder(place))?;
             if self.spellings.len() < COMPARED_SPELLINGS {
                 let numbers = self.spellings.values().map(|(text, rows)| (text.as_str(), *rows));
                 check_are_quantities(place, &Vec::from_iter(numbers))?;
@@ -325,14 +258,9 @@ impl<'a> LabelColumns<'a> {
 }
 
 impl Terms<'_> {
-    fn push(&mut self, cells: &[Cell], names: &mut Coding) -> Result<bool> {
-        let cell = match *cells {
-            [] => Cell::Empty,
-            [cell] => cell,
-            _ => bad_input!("--label-separator is for a single column of labels; name only one"),
-        };
-        if cell.says_missing() || cell.number().is_some_and(f64::is_nan) {
-            return self.counts.extend(&[UNLABELLED]).map(|()| false);
+    fn push(&mut self, cell: Cell, names: &mut Coding) -> Result<()> {
+        if cell.number().is_some_and(f64::is_nan) {
+            return self.counts.extend(&[UNLABELLED]);
         }
         let terms = cell.elements().unwrap_or_else(|| {
             let text = cell.text();
@@ -362,7 +290,7 @@ impl Terms<'_> {
         let numbers = terms.iter().filter(|term| !term.is_empty()).map(|term| names.code_name(term));
         let numbers = numbers.collect::<Result<Vec<_>>>()?;
         self.counts.extend(&[numbers.len() as i64])?;
-        self.numbers.extend(&numbers).map(|()| true)
+        self.numbers.extend(&numbers)
     }
 
     fn finish(self, workspace: &Workspace, place: &str, width: usize) -> Result<Array> {
@@ -385,33 +313,25 @@ impl Terms<'_> {
 
 /// Checks that every row gives as many numbers as the first did.
 #[derive(Default)]
-struct Width(Option<usize>);
+pub(super) struct Width(Option<usize>);
 
 impl Width {
-    fn check(&mut self, what: &str, count: usize) -> Result<()> {
+    pub fn check(&mut self, count: usize) -> Result<()> {
         let first = *self.0.get_or_insert(count);
         if count != first {
-            bad_input!("it has {count} {what} and the first row has {first}; give every row the same number");
+            bad_input!("it has {count} labels and the first row has {first}; give every row the same number");
         }
         Ok(())
     }
 
-    fn get(&self) -> usize {
+    pub fn get(&self) -> usize {
         self.0.unwrap_or(1)
     }
 }
 
 /// The numbers of a list that was saved as text, such as `[0, 1]` or NumPy's `[0. 1.]`.
-fn listed_numbers(text: &str) -> Option<Vec<f32>> {
+pub(super) fn listed_numbers(text: &str) -> Option<Vec<f32>> {
     let parts = within_brackets(text)?.split(|it: char| it == ',' || it.is_whitespace());
     let numbers = parts.filter(|it| !it.is_empty()).map(|it| Some(Cell::Text(it).number()? as f32));
     numbers.collect::<Option<Vec<_>>>().filter(|all| !all.is_empty())
-}
-
-fn flag(text: &str) -> Option<f32> {
-    match text.to_lowercase().as_str() {
-        "yes" | "y" | "t" => Some(1.0),
-        "no" | "n" | "f" => Some(0.0),
-        _ => None,
-    }
 }

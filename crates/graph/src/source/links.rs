@@ -26,7 +26,7 @@ const UNPOISONED: &str = "no thread has panicked";
 pub(super) struct Links<'a> {
     pub tables: &'a Tables,
     pub table: Table,
-    ends: [usize; 2],
+    pub ends: [usize; 2],
     pub kinds: [Option<&'a str>; 2],
     type_column: Option<usize>,
     pub own_type: Option<String>,
@@ -39,6 +39,8 @@ pub(super) struct Links<'a> {
 /// What a table has besides ends and types.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Extras<'a> {
+    /// Whether its new ends are vertices by now, so that its first row can no longer be judged by them.
+    pub are_ends_added: bool,
     pub weight: Option<usize>,
     pub split: Option<usize>,
     pub features: Option<(&'a [usize], &'a Features)>,
@@ -55,7 +57,7 @@ pub(super) struct Found {
 }
 
 /// In the place of an end that is no vertex, or none so far.
-const UNKNOWN: u32 = u32::MAX;
+pub(super) const UNKNOWN: u32 = u32::MAX;
 
 impl Found {
     pub fn len(&self) -> usize {
@@ -190,9 +192,11 @@ impl<'a> Links<'a> {
             if !is_complete {
                 let mut ids = ids.write().expect(UNPOISONED);
                 batch.for_each(|row| {
-                    (0..2).try_for_each(|end| {
-                        self.settle(&batch, row, end, &mut found.ends[end][row], &mut ids)
-                    })
+                    for (end, vertices) in found.ends.iter_mut().enumerate().filter(|it| it.1[row] == UNKNOWN)
+                    {
+                        vertices[row] = self.settle(batch.cell(self.ends[end], row), end, &mut ids)?;
+                    }
+                    Ok(())
                 })?;
                 workspace.room_beside(ids.count().into())?;
             }
@@ -277,7 +281,7 @@ impl<'a> Links<'a> {
         }) {
             self.check_padding(batch.column(at))?;
         }
-        if self.may_be_shifted && batch.position == Some(0) {
+        if self.may_be_shifted && !extras.are_ends_added && batch.position == Some(0) {
             let number = |row: usize| batch.cell(0, row).number().map(|it| it - row as f64);
             let counts = self.tables.adds_ends()
                 && batch.rows > 1
@@ -368,17 +372,16 @@ impl<'a> Links<'a> {
         Ok(())
     }
 
-    /// Finds, adds or refuses the `vertex` at an end, if it is unknown. It stays so if its row is to be skipped.
-    fn settle(&self, batch: &Batch, row: usize, end: usize, vertex: &mut u32, ids: &mut Ids) -> Result<()> {
+    /// Finds, adds or refuses the vertex at an end that was unknown. It stays so if its row is to be skipped.
+    pub fn settle(&self, cell: Cell, end: usize, ids: &mut Ids) -> Result<u32> {
         let (adds, skips) = (self.tables.adds_ends(), self.tables.unknown_ends == Some(UnknownEnds::Skip));
-        if *vertex != UNKNOWN || !adds {
-            return Ok(());
+        if !adds {
+            return Ok(UNKNOWN);
         }
-        let (kind, cell) = (self.kinds[end], batch.cell(self.ends[end], row));
-        let id = cell.text();
+        let (kind, id) = (self.kinds[end], cell.text());
         // BioGRID's `-` would become a hub.
         let is_missing = cell.says_missing() || ["-", "?", ".", "nan", "NaN"].contains(&&*id);
-        *vertex = match ids.find(kind, &id) {
+        Ok(match ids.find(kind, &id) {
             Some(added) => added,
             None if id == "#" || id == "%" => bad_input!("it looks like a comment; add --comment '{id}'"),
             None if !is_missing && may_be_rounded(cell) => {
@@ -397,8 +400,7 @@ impl<'a> Links<'a> {
                 "the end {id:?} stands for no vertex; leave such rows out with --unknown-ends skip, or list it in a \
                  table of vertices"
             ),
-        };
-        Ok(())
+        })
     }
 }
 

@@ -90,6 +90,8 @@ pub(super) struct Coding<'a> {
     names: Vec<String>,
     /// How often each has been coded.
     uses: Vec<u64>,
+    /// How many rows each call counts for.
+    pub rows: u64,
     /// By every spelling that has been seen.
     numbers: HashMap<String, u32>,
     /// By what all spellings of a name have in common.
@@ -107,6 +109,7 @@ impl<'a> Coding<'a> {
             similar,
             names: Vec::new(),
             uses: Vec::new(),
+            rows: 1,
             numbers,
             numbers_by_key,
             first: None,
@@ -155,7 +158,7 @@ impl<'a> Coding<'a> {
     /// The number of a name, even of one that could be read as a number.
     pub fn code_name(&mut self, name: &str) -> Result<u32> {
         if let Some(&number) = self.numbers.get(name) {
-            self.uses[number as usize] += 1;
+            self.uses[number as usize] += self.rows;
             return Ok(number);
         }
         self.check_sort(name, true).and_then(|()| check_name(name))?;
@@ -173,7 +176,7 @@ impl<'a> Coding<'a> {
         }
         self.numbers.insert(name.into(), number);
         self.uses.resize(self.names.len(), 0);
-        self.uses[number as usize] += 1;
+        self.uses[number as usize] += self.rows;
         Ok(number)
     }
 

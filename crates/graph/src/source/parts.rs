@@ -173,6 +173,11 @@ impl Part {
         self.storage.is_none() && !is_special(&self.path)
     }
 
+    /// Whether this process can open it now. A bucket tells that by the kind of its errors.
+    pub fn is_in_reach(&self) -> bool {
+        !self.is_plain_file() || self.open_as_listed(open_plain).is_ok()
+    }
+
     /// At least these ranges of it.
     pub fn open_ranges(
         &self,

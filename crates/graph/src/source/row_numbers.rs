@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use stratum_base::{bad_input, warn};
 
 /// What pandas, polars, R and Spark call row numbers, and nobody calls a measurement.
@@ -81,23 +82,78 @@ fn has_index_name(name: &str) -> bool {
     INDEX_NAMES.iter().any(|it| it.eq_ignore_ascii_case(name)) || name.starts_with("row_number()")
 }
 
-pub(super) fn may_number_a_row(value: f64) -> bool {
-    value as u64 as f64 == value
+/// How some consecutive values of a column follow each other.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Strides {
+    /// The first value and the last.
+    ends: Option<[f64; 2]>,
+    rows: u64,
+    /// The rows whose value is one more than the last. A frame that was joined from several starts again at times.
+    steps: u64,
+    /// The least and the most that a row has added to the one before.
+    range: Option<[f64; 2]>,
 }
 
-/// Follows one column for as long as it holds whole numbers from 0 up.
+impl Strides {
+    fn append(&mut self, later: &Self) {
+        let Some([first, last]) = later.ends else { return };
+        let stride = self.ends.map(|ends| first - ends[1]);
+        self.ends = Some([self.ends.map_or(first, |ends| ends[0]), last]);
+        self.rows += later.rows;
+        self.steps += later.steps + u64::from(stride == Some(1.0));
+        let ranges = [self.range, stride.map(|it| [it; 2]), later.range].into_iter().flatten();
+        self.range = ranges.reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])]);
+    }
+}
+
+/// Adds a value to the least of a column. Says whether it is a repeat, unless it is beyond them.
+fn is_repeat(least: &mut BTreeSet<u64>, value: u64) -> Option<bool> {
+    if least.len() == COMPARED_VALUES && least.last() < Some(&value) {
+        return None;
+    }
+    let is_new = least.insert(value);
+    if least.len() > COMPARED_VALUES {
+        least.pop_last();
+    }
+    Some(!is_new)
+}
+
+/// One task's rows of a column, for as long as they hold whole numbers from 0 up.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Watched {
+    strides: Strides,
+    /// The values that were among the task's least when they came. No others can be among the column's.
+    low: Vec<u64>,
+    #[serde(skip)]
+    least: BTreeSet<u64>,
+    /// A repeat either settles the matter, or is beyond the column's least. So no value from there up can tell more.
+    #[serde(skip)]
+    repeat: Option<u64>,
+}
+
+impl Watched {
+    /// Returns whether the column may still be row numbers.
+    pub fn see(&mut self, value: Option<f64>) -> bool {
+        let Some(value) = value.filter(|&it| it as u64 as f64 == it) else { return false };
+        self.strides.append(&Strides { ends: Some([value; 2]), rows: 1, steps: 0, range: None });
+        let value = value as u64;
+        if self.repeat.is_none_or(|it| value < it)
+            && let Some(is_repeat) = is_repeat(&mut self.least, value)
+        {
+            self.low.push(value);
+            self.repeat = is_repeat.then_some(value).or(self.repeat);
+        }
+        true
+    }
+}
+
+/// Follows one column from task to task.
 pub(super) struct Watch {
     /// Whether its name, or pandas, calls it an index.
     is_named: bool,
     /// Whether it is the file's first column, where an index is written under whatever name.
     is_first: bool,
-    last: Option<f64>,
-    rows: u64,
-    /// The rows whose value is one more than the last. A frame that was joined from several starts again at times.
-    steps: u64,
-    /// What the last row added to the one before, and whether every row has added the same.
-    stride: Option<f64>,
-    rises_evenly: bool,
+    strides: Strides,
     /// The least values, while all differ, as they do after rows were shuffled or left out.
     least: Option<BTreeSet<u64>>,
 }
@@ -105,32 +161,21 @@ pub(super) struct Watch {
 impl Watch {
     pub fn new(name: &str, is_first: bool, was_index: bool) -> Self {
         let is_named = was_index || has_index_name(name);
-        let least = Some(BTreeSet::new());
-        Self { is_named, is_first, last: None, rows: 0, steps: 0, stride: None, rises_evenly: true, least }
+        Self { is_named, is_first, strides: Strides::default(), least: Some(BTreeSet::new()) }
     }
 
-    /// Returns whether the column may still be row numbers.
-    pub fn see(&mut self, value: Option<f64>) -> bool {
-        let Some(value) = value.filter(|&it| may_number_a_row(it)) else { return false };
-        if let Some(stride) = self.last.replace(value).map(|last| value - last) {
-            self.steps += u64::from(stride == 1.0);
-            self.rises_evenly &= stride > 0.0 && self.stride.replace(stride).is_none_or(|it| it == stride);
-        }
-        self.rows += 1;
-        self.least.take_if(|least| {
-            let is_beyond = least.len() == COMPARED_VALUES && least.last() < Some(&(value as u64));
-            let is_repeat = !is_beyond && !least.insert(value as u64);
-            if least.len() > COMPARED_VALUES {
-                least.pop_last();
-            }
-            is_repeat
-        });
-        true
+    /// The same after the next task's rows.
+    pub fn after(mut self, later: Watched) -> Self {
+        self.strides.append(&later.strides);
+        self.least.take_if(|least| later.low.into_iter().any(|it| is_repeat(least, it) == Some(true)));
+        self
     }
 
     /// Whether to leave the column out. One that is in doubt is refused.
     pub fn are_row_numbers(&self, path: &Path, name: &str) -> Result<bool> {
-        let (path, counts) = (path.display(), self.rows > 1 && 10 * self.steps >= 9 * (self.rows - 1));
+        let Strides { rows, steps, range, .. } = self.strides;
+        let rises_evenly = range.is_none_or(|[least, most]| least > 0.0 && least == most);
+        let (path, counts) = (path.display(), rows > 1 && 10 * steps >= 9 * (rows - 1));
         let (is_named, all_differ) = (self.is_named, self.least.is_some());
         if is_named && (counts || all_differ) || counts && has_doubtful_name(name) {
             warn(format_args!(
@@ -147,14 +192,14 @@ impl Watch {
         // Many a small table has a true feature that rises evenly.
         let is_in_doubt = all_differ && has_doubtful_name(name)
             || self.is_first && counts
-            || is_dense && (self.is_first || !self.rises_evenly);
-        if is_named || is_in_doubt && self.rows >= TELLING_ROWS {
+            || is_dense && (self.is_first || !rises_evenly);
+        if is_named || is_in_doubt && rows >= TELLING_ROWS {
             bad_input!(
                 "column {name:?} of {path} may be row numbers; leave it out with --ignore-column, or choose the \
                  features with --feature-column"
             );
         }
-        if self.rows >= TELLING_ROWS && counts {
+        if rows >= TELLING_ROWS && counts {
             warn(format_args!(
                 "column {name:?} of {path} counts the rows; if it is no feature, leave it out with --ignore-column"
             ));

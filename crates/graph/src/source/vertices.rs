@@ -1,24 +1,27 @@
 //! Reads the tables of vertices.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use stratum_base::bad_input;
 
-use super::batch::Batch;
-use super::cell::{Cell, whole_part};
+use super::batch::{Batch, locate};
+use super::cell::{Cell, SavedCell, whole_part};
 use super::features::{Block, Features, side_by_side};
-use super::ids::{Ids, keys_of, qualified};
+use super::ids::{Ids, Spellings, qualified, refuse_repeat};
 use super::labels::LabelColumns;
 use super::names::Coding;
-use super::row_numbers::{Watch, may_number_a_row};
+use super::row_numbers::Watch;
+use super::scan::{Turns, Unit};
 use super::split::parse_split;
+use super::spool::Records;
 use super::table::Table;
 use super::tables::{place, those_present};
+use super::vertex_rows::{Finding, Piece, Pieces, Section, VertexTable};
 use super::{Array, ArrayWriter, Source, Tables, no_labels};
-use crate::Sharing;
 use crate::meta::MAX_VERTICES;
 use crate::names::{Columns, FEATURE_COLUMNS_FILE, NODE_TYPES_FILE};
+use crate::tasks::Results;
 use crate::workspace::Workspace;
 
 /// What the tables of vertices hold, besides ids.
@@ -26,22 +29,21 @@ pub(super) struct Vertices<'a> {
     workspace: &'a Workspace<'a>,
     tables: &'a Tables,
     blocks: Vec<Block>,
-    splits: Vec<Option<u8>>,
+    pieces: Vec<Piece>,
     has_labels: bool,
     labels: LabelColumns<'a>,
-    kinds: ArrayWriter<i64>,
     kind_names: Coding<'a>,
 }
 
 /// Which of a table's columns mean what.
-struct VertexColumns {
-    id: usize,
-    kind: Option<usize>,
-    split: Option<usize>,
-    labels: Vec<usize>,
+pub(super) struct VertexColumns {
+    pub id: usize,
+    pub kind: Option<usize>,
+    pub split: Option<usize>,
+    pub labels: Vec<usize>,
     /// All of those.
     taken: Vec<usize>,
-    features: Vec<usize>,
+    pub features: Vec<usize>,
 }
 
 impl VertexColumns {
@@ -74,8 +76,13 @@ impl VertexColumns {
         Ok(Self { id, kind, split, labels, taken, features })
     }
 
+    /// The columns to read.
+    pub fn wanted(&self) -> Vec<usize> {
+        [&self.taken[..], &self.features].concat()
+    }
+
     /// Whether nothing tells the header from the `first` rows.
-    fn may_be_named_by_a_row(&self, table: &Table, first: &Batch) -> bool {
+    pub fn may_be_named_by_a_row(&self, table: &Table, first: &Batch) -> bool {
         let names_the_split = self.split.is_some_and(|at| table.columns[at].to_lowercase().contains("split"));
         first.rows > 0 && !names_the_split && is_like_the_ids(&table.columns[self.id], first, self.id)
     }
@@ -87,106 +94,111 @@ impl<'a> Vertices<'a> {
             workspace,
             tables,
             blocks: Vec::new(),
-            splits: Vec::new(),
+            pieces: Vec::new(),
             has_labels: false,
             labels: LabelColumns::new(workspace, tables)?,
-            kinds: ArrayWriter::new(workspace)?,
             kind_names: Coding::new(workspace, NODE_TYPES_FILE, tables.similar_names),
         })
     }
 
-    /// Reads the table of the kind `name`. Features are converted on many threads. Ids and classes are numbered in the
-    /// order of the rows, and so on one.
-    pub fn read<'t>(&mut self, table: &'t Table, name: Option<&str>, ids: &mut Ids) -> Result<()> {
-        let (workspace, columns) = (self.workspace, VertexColumns::of(table, self.tables)?);
-        let VertexColumns { id, taken, features, .. } = &columns;
+    /// Reads the table of the kind `name`, in tasks that workers share.
+    pub fn read(&mut self, table: &Table, name: Option<&str>, ids: &mut Ids) -> Result<()> {
+        let (workspace, tables, columns) =
+            (self.workspace, self.tables, &VertexColumns::of(table, self.tables)?);
         self.has_labels |= !columns.labels.is_empty();
         self.labels.are_typed_as_text = columns.labels.iter().any(|&at| table.is_typed_as_text(at));
-        let vertices = table.count().unwrap_or(0).min(MAX_VERTICES) + u64::from(ids.count());
+        let (before, units) = (u64::from(ids.count()), table.units());
+        let vertices = table.count().unwrap_or(0).min(MAX_VERTICES) + before;
         workspace.room_beside(vertices)?;
-        let (kind, before) = (ids.begin_table(name, table, *id), ids.count());
+        let kind = (name, ids.begin_table(name, table, columns.id));
         // A table with no rows keeps its number too.
         name.map(|name| self.kind_names.code(Cell::Text(name))).transpose()?;
-        let mut x = Features::new(workspace, table, features, columns.kind.is_some())?;
-        let are_watched = self.tables.feature_columns.is_empty();
-        let watch =
-            |&at: &usize| are_watched.then(|| Watch::new(&table.columns[at], at == 0, table.was_index(at)));
-        let mut watches = Vec::from_iter(features.iter().map(watch));
-        // Every worker needs all the ids, but no features besides those that are watched.
-        let is_shared = workspace.options.sharing != Sharing::Alone && table.count().is_some() && x.width > 0;
-        if is_shared {
-            for (watch, may_count) in watches.iter_mut().zip(x.read_as_tasks(workspace, table, vertices)?) {
-                watch.take_if(|_| !may_count);
+        let x = Features::new(workspace, table, &columns.features, columns.kind.is_some())?;
+        let (threads, spare_bytes) =
+            table.share_memory(workspace, &columns.wanted(), vertices, units.len())?;
+        let (tasks, turns, are_hashed) =
+            (Vec::from_iter(Unit::tasks(&units)), Turns::for_so_many(threads), ids.are_hashed());
+        let shared =
+            VertexTable { workspace, tables, table, columns, features: &x, kind, are_hashed, spare_bytes };
+        let Results { notes, files } =
+            workspace.steps().run("reading vertices", &tasks, |units, output| {
+                let _turn = turns.take()?;
+                shared.read(units, output)
+            })?;
+
+        let section = |it: Section| files.section(it as usize);
+        let repeat = ids.add_table(workspace, [Section::Keys, Section::Hashes].map(section))?;
+        let watch = |&at: &usize| Some(Watch::new(&table.columns[at], at == 0, table.was_index(at)));
+        let mut watches = Vec::from_iter(columns.features.iter().map(watch));
+        let (mut findings, mut all) =
+            (Records::of(workspace, section(Section::Findings)), Spellings::default());
+        for (task, (units, note)) in tasks.iter().zip(notes).enumerate() {
+            let Unit { part, rows_before, .. } = units[0];
+            let at = |row: u64| move |error| locate(&table.parts[part].path, rows_before + row, error);
+            let mut piece = Piece {
+                vertices: before + all.rows..before + all.rows + note.spellings.rows,
+                sections: files.of_task(task),
+                kinds: Vec::new(),
+                texts_before: self.labels.texts,
+            };
+            let repeat = repeat.map(|row| row - all.rows).filter(|&row| row < note.spellings.rows);
+            self.labels.merge(note.labels);
+            for _ in 0..note.findings {
+                let (row, finding): (u64, Finding) = findings.read()?;
+                if repeat.is_none_or(|it| row < it) {
+                    self.settle(finding, &mut piece).map_err(at(row))?;
+                }
             }
+            if let Some(row) = repeat {
+                let lines = BufReader::with_capacity(1 << 18, piece.sections[Section::Ids as usize].reader());
+                let line = lines.lines().nth(row as usize).context("a task's result is damaged")??;
+                return refuse_repeat(&line[qualified(name, "").len()..]).map_err(at(row));
+            }
+            if let Some(refusal) = note.refusal {
+                bad_input!("{refusal}");
+            }
+            for (watch, watched) in watches.iter_mut().zip(note.watched) {
+                *watch = watch.take().zip(watched).map(|(watch, watched)| watch.after(watched));
+            }
+            all.append(note.spellings);
+            self.pieces.push(piece);
+            workspace.report_again()?;
         }
-        let read = features.iter().zip(&watches).filter(|(_, watch)| !is_shared || watch.is_some());
-        let wanted = Vec::from_iter(taken.iter().chain(read.map(|(at, _)| at)).copied());
-        let convert = |mut batch: Batch<'t>| {
-            table.check_header(batch.position == Some(0) && columns.may_be_named_by_a_row(table, &batch))?;
-            let mut values = if is_shared { Vec::new() } else { x.of(&batch)? };
-            if let Some(position) = batch.position {
-                x.write(position, &std::mem::take(&mut values))?;
-            }
-            for &at in features.iter().filter(|at| !taken.contains(at)) {
-                batch.columns[at]
-                    .take_if(|it| !are_watched || !it.cell(0).number().is_some_and(may_number_a_row));
-            }
-            let keys = keys_of(kind, batch.column(*id), batch.rows);
-            let bytes = batch.bytes() + size_of_val(&values[..]) + size_of_val(&keys[..]);
-            Ok(((batch, keys, values), bytes))
-        };
-        table.scan(workspace, &wanted, vertices, convert, |(batch, keys, values)| {
-            x.write((ids.count() - before).into(), &values)?;
-            for (watch, &at) in watches.iter_mut().zip(features) {
-                let column = batch.columns[at].as_ref();
-                watch.take_if(|watch| {
-                    !column.is_some_and(|it| (0..batch.rows).all(|row| watch.see(it.cell(row).number())))
-                });
-            }
-            workspace.room_beside(u64::from(ids.count()) + batch.rows as u64)?;
-            ids.prefetch(&keys);
-            let mut labels = Vec::new();
-            batch.for_each(|row| {
-                let id = batch.cell(*id, row).text();
-                let given = columns.split.map_or(Ok(None), |at| parse_split(batch.cell(at, row)))?;
-                ids.add(&id, keys[row], given.is_some())?;
-                labels.clear();
-                labels.extend(columns.labels.iter().map(|&at| batch.cell(at, row)));
-                let kind = columns.kind.map(|at| batch.cell(at, row)).or(name.map(Cell::Text));
-                let drawn = self.tables.drawn_split.and_then(|it| it.of(qualified(name, &id).as_bytes()));
-                self.push(kind, &mut labels, given, drawn)
-            })
-        })?;
-        let rows = u64::from(ids.count() - before);
+        let rows = all.rows;
+        table.warn_unless(rows > 0);
+        ids.end_table(workspace, all, section(Section::Ids))?;
         let is_kept = |(watch, &at): (&Option<Watch>, &usize)| match watch {
             Some(watch) if rows > 0 => watch.are_row_numbers(&table.path, &table.columns[at]).map(|are| !are),
             _ => Ok(true),
         };
-        let kept = watches.iter().zip(features).map(is_kept).collect::<Result<Vec<_>>>()?;
-        self.blocks.push(x.finish(rows, name).keeping(workspace, &kept)?);
+        let kept = watches.iter().zip(&columns.features).map(is_kept).collect::<Result<Vec<_>>>()?;
+        self.blocks.push(x.stored_in(section(Section::Features)).finish(rows, name).keeping(&kept));
         Ok(())
     }
 
-    /// A `drawn` split holds only for a vertex that has a label.
-    fn push(
-        &mut self,
-        kind: Option<Cell>,
-        labels: &mut [Cell],
-        given: Option<u8>,
-        drawn: Option<u8>,
-    ) -> Result<()> {
-        if let Some(kind) = kind {
-            self.kinds.extend(&[self.kind_names.code_type(kind)?])?;
+    /// Gives a finding its meaning, now that all earlier ones have theirs.
+    fn settle(&mut self, finding: Finding, piece: &mut Piece) -> Result<()> {
+        match finding {
+            Finding::Kind(saved) => {
+                let cell: SavedCell = postcard::from_bytes(saved)?;
+                cell.with(|cell| self.kind_names.code_type(cell)).map(|kind| piece.kinds.push(kind))
+            }
+            Finding::Label { saved, rows } => {
+                let (cell, is_left_out): (SavedCell, _) = postcard::from_bytes(saved)?;
+                cell.with(|cell| self.labels.push(cell, is_left_out, rows))
+            }
+            Finding::Widths(widths) => self.labels.check_widths(&widths),
         }
-        let is_labelled = self.labels.push(labels, given.or(drawn).is_none())?;
-        self.splits.push(given.or(drawn.filter(|_| is_labelled)));
-        Ok(())
     }
 
     /// The source with these vertices, and after them those that are in no table.
-    pub fn finish(mut self, ids: &Ids, ends: [Array; 2], columns: &mut Columns) -> Result<Source> {
-        ids.unlisted().try_for_each(|kind| self.push(kind.map(Cell::Text), &mut [], None, None))?;
-        let Self { workspace, tables, mut blocks, splits, has_labels, labels, kinds, kind_names } = self;
+    pub fn finish(self, ids: &Ids, ends: [Array; 2], columns: &mut Columns) -> Result<Source> {
+        let Self { workspace, tables, mut blocks, pieces, has_labels, labels, mut kind_names } = self;
+        let (pieces, vertices, mut kinds) =
+            (Pieces(pieces.into()), ids.count().into(), ArrayWriter::new(workspace)?);
+        for kind in ids.unlisted().flatten() {
+            kinds.extend(&[kind_names.code_type(Cell::Text(kind))?])?;
+        }
         blocks.extend(Some(ids.unlisted().len() as u64).filter(|&it| it > 0).map(Block::blank));
         if tables.drawn_split.is_some() && !has_labels && tables.pairs.is_empty() {
             bad_input!(
@@ -201,18 +213,15 @@ impl<'a> Vertices<'a> {
             workspace.create(FEATURE_COLUMNS_FILE)?.write_all(feature_names.as_bytes())?;
         }
         let place = |what: &str| place(&tables.vertices, what);
-        let mask = |split: u8| {
-            let chosen: Vec<u8> = splits.iter().map(|&given| u8::from(given == Some(split))).collect();
-            ArrayWriter::array_of(workspace, &place(&tables.split_column), &chosen, 1).map(Some)
-        };
+        let mask = |split: u8| Some(pieces.mask(&place(&tables.split_column), vertices, split));
         let x = side_by_side(&place("features"), &blocks);
         let featureless = x.is_none();
-        let x = x.map_or_else(|| Array::zeros(workspace, "the vertices", ids.count().into()), Ok)?;
+        let x = x.map_or_else(|| Array::zeros(workspace, "the vertices", vertices), Ok)?;
         let (y, masks) = match has_labels {
-            true => (labels.finish(&place("labels"))?, [mask(0)?, mask(1)?, mask(2)?]),
+            true => (pieces.labels(vertices, labels.finish(&place("labels"))?), [0, 1, 2].map(mask)),
             false => (no_labels(workspace, &x)?, [None, None, None]),
         };
-        let node_type = Some(kinds.finish(&place("node_type"), 1)?).filter(|it| it.shape[0] > 0);
+        let node_type = pieces.kinds(kinds.finish(&place("node_type"), 1)?);
         let untyped_labels = tables.pairs.is_empty() && tables.label_separator.is_none();
         Ok(Source { node_type, featureless, untyped_labels, ..Source::new(ends, x, y, masks) })
     }

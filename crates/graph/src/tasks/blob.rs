@@ -96,7 +96,7 @@ impl Blob {
         })
     }
 
-    pub fn reader(&self) -> impl Read + Seek {
+    pub fn reader(&self) -> impl Read + Seek + use<> {
         Reader::new(self.clone(), self.bytes())
     }
 

@@ -319,7 +319,12 @@ impl Files {
         self.sections(0..self.ends.len(), section..section + 1).remove(0)
     }
 
-    /// The same for some tasks, and each of some sections.
+    /// Each section of one task's output.
+    pub fn of_task(&self, task: usize) -> Vec<Blob> {
+        self.sections(task..task + 1, 0..self.ends[task].len())
+    }
+
+    /// Each of some sections, joined for some tasks.
     fn sections(&self, tasks: Range<usize>, sections: Range<usize>) -> Vec<Blob> {
         let mut blobs = vec![Blob::empty(self.store.clone()); sections.len()];
         for task in tasks {

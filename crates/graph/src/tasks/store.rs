@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 use stratum_base::Corrupt;
 use stratum_base::input::{open_plain, read_plain};
 use stratum_base::private::{self, Access};
@@ -147,6 +148,15 @@ fn unless<T>(harmless: ErrorKind, outcome: io::Result<T>) -> io::Result<Option<T
     outcome.map(Some).or_else(|error| if error.kind() == harmless { Ok(None) } else { Err(error) })
 }
 
+/// On all threads, and as far as it can.
+fn remove_files_within(folder: &Path) {
+    let entries = Vec::from_iter(fs::read_dir(folder).into_iter().flatten().flatten());
+    entries.into_par_iter().for_each(|entry| match entry.file_type().is_ok_and(|it| it.is_dir()) {
+        true => remove_files_within(&entry.path()),
+        false => _ = fs::remove_file(entry.path()),
+    })
+}
+
 impl Store for FolderStore {
     fn create(&self, name: &str) -> Result<Box<dyn Draft + '_>> {
         let file = BufWriter::with_capacity(1 << 16, NamedTempFile::new_in(self.folder_for(name)?)?);
@@ -176,6 +186,10 @@ impl Store for FolderStore {
     }
 
     fn remove(&self, folder: &str) -> Result<()> {
+        // The kernel takes a while to free each large file. Outside an import there are no threads to share that.
+        if rayon::current_thread_index().is_some() && !self.root.join(folder).is_symlink() {
+            remove_files_within(&self.root.join(folder));
+        }
         // Workers may still be adding files, and NFS keeps those that are open. What stays goes with the next removal.
         for _ in 0..20 {
             match fs::remove_dir_all(self.root.join(folder)) {

@@ -138,7 +138,7 @@ impl<'a> Workspace<'a> {
             0,
             1,
         )?;
-        self.check_created()?;
+        self.pool.install(|| self.check_created())?;
         let (created, uploads) = (std::mem::take(&mut *lock(&self.created)), lock(&self.uploads));
         let complete = || uploads.iter().try_for_each(|it| it.complete(&*self.attempt.home));
         let Some(bucket) = self.options.bucket else {
@@ -177,10 +177,8 @@ impl<'a> Workspace<'a> {
     /// Removes the tasks' results, and those of other imports if the place `is_its_own`.
     fn discard(&self, is_its_own: bool) {
         let own = FolderStore::new(&self.scratch, Sharing::Alone);
-        self.attempt
-            .give_up(is_its_own)
-            .and_then(|()| own.remove(TASKS_FOLDER))
-            .unwrap_or_else(warn_of_leftovers);
+        let remove = || self.attempt.give_up(is_its_own).and_then(|()| own.remove(TASKS_FOLDER));
+        self.pool.install(remove).unwrap_or_else(warn_of_leftovers);
     }
 }
 

@@ -107,7 +107,9 @@ impl<'a> Workspace<'a> {
         let ([folder, scratch], (refusal, source, guarded, created, uploads, reported)) =
             (folders.map(PathBuf::from), Default::default());
         fs::create_dir(folder.join(BUILT))?;
-        share_one_malloc_arena();
+        if options.is_memory_a_cap || address_space_limit() < u64::MAX {
+            share_one_malloc_arena();
+        }
         let list_bytes = memory_bytes / 4;
         Ok(Self {
             options,
@@ -473,7 +475,8 @@ fn address_space_limit() -> u64 {
     rustix::process::getrlimit(rustix::process::Resource::As).current.unwrap_or(u64::MAX)
 }
 
-/// glibc reserves 64 MB of address space for each thread's arena, which a cap on address space counts.
+/// glibc reserves 64 MB of address space for each thread's arena, which a cap on address space counts, and keeps
+/// freed memory in each. One arena costs time, as all threads wait for its lock.
 fn share_one_malloc_arena() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     // SAFETY: `mallopt` takes two integers and may be called at any time.

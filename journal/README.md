@@ -44,6 +44,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 ## Graphs and plans
 
 - [import-as-tasks](import-as-tasks.md): steps that resume, and that many machines can share.
+- [import-on-all-threads](import-on-all-threads.md): ids, labels and new ends by tasks, and defaults that suit the machine.
 - [import](import.md): importing under a memory cap, into a format that can be checked in pieces.
 - [sources-misread](sources-misread.md): URLs taken for folders, OGB's missing reverses, and edges held as matrices.
 - [ordering](ordering.md): the order of the vertices, which bounds traffic and cache misses.

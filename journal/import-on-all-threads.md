@@ -1,0 +1,57 @@
+# Import on all threads
+
+**Decision.** Tasks read the tables of vertices, and do all that needs no earlier row. What does need one is listed as a few *findings*, which every
+process goes through in order. The map of ids is filled on all threads, and so are the passes between steps. Without `--memory`, buffers and threads follow the machine.
+
+| 5M vertices and 150M edges in Parquet parts, seconds on one thread between steps | with the passes on all threads | and with vertices read by tasks |
+|---|---|---|
+| ids, labels and splits | 3.29 | 0.08 |
+| the first clustering, which is unchanged but for how it cuts tasks | 1.88 | 1.38 |
+| removing scratch files, the summary and all else | 1.10 | 0.44 |
+| **all** | **6.27** | **1.90** |
+| µs a vertex | 1.25 | 0.38 |
+| the same without the first clustering | 0.88 | 0.10 |
+
+b704d41e took 1.35 to 1.7 µs a vertex, in wall time on another processor. The table has the processor time of the thread that runs the program, outside its steps, with `--threads 32` on 4 busy cores.
+So it includes that thread's share of the parallel passes, and what only a leader does. Each column is one run, and a second run of the last gave 1.73 s.
+
+BENCH
+
+## The problem
+
+Every worker turned each id into text, put it in the map, and coded its label and split, on one thread. At 400M vertices that is five minutes which no number of machines shortens.
+Without `--memory`, import sized itself to 2 GB, and so used 16 threads of any host. Three ordinary tables made every worker do all the work:
+
+| the table | what every worker did | now |
+|---|---|---|
+| has a column of row numbers | copied all features without it | the column is left out as rows are read |
+| has its features as text | parsed and kept all of them | each file is a task |
+| may have unknown ends, or there is no table of vertices | read and kept all edges | tasks list the new ends, and then read the edges as usual |
+
+## Choices
+
+The rules for tables are written for one row after another, and datasets and messages had to stay as they were.
+
+- **Labels.** A task converts numbers itself. For text it lists each distinct cell, and then how often the known ones have come since. Every process gives that list to the old rules. The counts are
+  listed before each new cell, since the 4,097th name is judged by the counts at its row. The labels of the vertices are never written: later tasks compute them from a code for each row.
+  One task for all labels would have been simpler, but does not shrink with more machines.
+- **The first bad row.** A task cannot know whether an earlier one holds a repeated id. So it notes its refusal with the rows before it, and refusals are raised in the order of the rows. A note outlasts
+  its process, so a part that cannot be opened is still the task's own error.
+- **Repeated ids.** Threads claim slots with an atomic exchange. The least vertex keeps a key, so the least of all losers is the first repeat, in whatever order the threads came.
+  The map asks for huge pages. Reading the edges then took 21 core-s for 26, together with keeping a task's columns in memory; the two were not timed apart.
+- **Row numbers.** Whether a column repeats is judged among its 1,024 least values so far, which a task does not know. It lists the values that were among its own least, and none from its first repeat up.
+  Taking any repeat within a task for one would have refused some tables that were accepted.
+- **New ends.** Tasks run in waves that double, and list the ends that were unknown when their wave began. One wave would list most ends of a large graph, since a task sees few repeats. A shuffle by key would
+  list each once, but reads the source three times. Waves read it twice, so a process that is alone still numbers ends as it reads.
+- **Sizes.** A shared import without a cap has tasks of up to 32 MB, which a worker with 2 GB for each thread can run on all of them. With `--machines`, a step gets three tasks for each thread, down to that size.
+  Neither was timed on several hosts.
+
+Several hundred random tables were imported by b704d41e and by this build: alone, under a cap, and with a worker. They had text ids, repeats, unknown ends, kinds, pairs and twelve sorts of label,
+and over half were refused. All files, warnings and errors were the same.
+
+## What is left
+
+- The first clustering applies all moves on one thread, and waits for all threads 920 times in this import.
+- Every process numbers new ends on one thread, and labels that are text and mostly differ.
+- Every process reads all pairs, and with a drawn split of pairs all edges.
+- The leader hashes `ids.txt` on one thread, at 0.02 µs a vertex.

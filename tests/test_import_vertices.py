@@ -18,8 +18,14 @@ ROWS = np.arange(COUNT)
 DRAW = np.random.default_rng(0)
 ODD = {
     "names": ({"label": [None if it % 5 else f"c{int(it**0.3)}" for it in ROWS]}, []),
-    "codes": ({"label": ["250.1" if it == 4000 else str(it % 3) for it in ROWS]}, ["--task=classes"]),
-    "terms": ({"label": [list("abcd")[it % 3 : it // 1500] for it in ROWS]}, ["--label-separator=|"]),
+    "codes": (
+        {"label": ["250.1" if it == 4000 else str(it % 3) for it in ROWS]},
+        ["--task=classes"],
+    ),
+    "terms": (
+        {"label": [list("abcd")[it % 3 : it // 1500] for it in ROWS]},
+        ["--label-separator=|"],
+    ),
     "late lists": ({"label": [None if it < 2500 else [it % 2, 1] for it in ROWS]}, []),
     "shuffled index": ({"label": ROWS % 3, "index": DRAW.permutation(3 * COUNT)[:COUNT]}, []),
     # Only a repeat among the least values so far tells of a column, and this one is among its part's alone.
@@ -43,7 +49,11 @@ def shared(lab, *command) -> tuple[dict[str, str], str]:
 def test_parts_of_vertices_give_what_one_task_gives(lab, name):
     columns, options = ODD[name]
     columns = {"id": [f"v{it}" for it in ROWS], "age": DRAW.random(COUNT)} | columns
-    options = [*options, edges_of(lab, [columns["id"][:-1], columns["id"][1:]]), "--draw-split=0.5,0.2,0.2"]
+    options = [
+        *options,
+        edges_of(lab, [columns["id"][:-1], columns["id"][1:]]),
+        "--draw-split=0.5,0.2,0.2",
+    ]
     whole, parts = (in_parts(lab, columns, rows=rows) for rows in (COUNT + 1, 1000))
     expected = made(lab, "import", whole, *options)
     assert made(lab, "import", parts, *options, "--memory=20MB") == expected
@@ -62,7 +72,11 @@ MISTAKES = {
 @pytest.mark.parametrize("first", MISTAKES)
 @pytest.mark.parametrize("later_row", [2600, 5000])
 def test_the_first_bad_row_is_named_whichever_task_finds_it(lab, first, later_row):
-    columns = {"id": [f"v{it}" for it in ROWS], "label": ["cat"] * COUNT, "split": ["train"] * COUNT}
+    columns = {
+        "id": [f"v{it}" for it in ROWS],
+        "label": ["cat"] * COUNT,
+        "split": ["train"] * COUNT,
+    }
     for at, (words, (column, value)) in enumerate(MISTAKES.items()):
         columns[column][later_row + at] = value
         if words == first:
@@ -118,7 +132,9 @@ def test_a_worker_keeps_no_copy_of_a_table(lab, table):
 
 
 def test_a_shared_import_may_say_how_many_workers_it_expects(lab):
-    pq.write_table(pa.table({"source": ROWS, "target": ROWS[::-1]}), edges := lab.folder / "e.parquet")
+    pq.write_table(
+        pa.table({"source": ROWS, "target": ROWS[::-1]}), edges := lab.folder / "e.parquet"
+    )
     command = ["import", f"--edges={edges}"]
     assert shared(lab, *command, "--machines=1000")[0] == made(lab, *command)
     assert "--share" in lab.stratum(*command, "data", "--machines=2", code=2).stderr

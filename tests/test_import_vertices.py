@@ -1,4 +1,4 @@
-"""Tasks read the tables of vertices and find new ends, and give what reading row after row gives."""
+"""Tasks read vertices and find new ends, and give what reading row after row gives."""
 
 import os
 from contextlib import suppress
@@ -28,7 +28,7 @@ ODD = {
     ),
     "late lists": ({"label": [None if it < 2500 else [it % 2, 1] for it in ROWS]}, []),
     "shuffled index": ({"label": ROWS % 3, "index": DRAW.permutation(3 * COUNT)[:COUNT]}, []),
-    # Only a repeat among the least values so far tells of a column, and this one is among its part's alone.
+    # Only a repeat among the least values so far counts, and this is among its part's alone.
     "high repeat": ({"label": ROWS % 3, "index": np.r_[2 * ROWS[:-1], 2 * ROWS[-700]]}, []),
 }
 

@@ -213,8 +213,7 @@ def test_the_runs_folder_holds_what_is_collected_however_often_it_resumes(lab, d
     assert "keep_epochs = 6" in train_on(lab, job, code=3, **folders)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the plan counts only two")
-def test_a_finished_run_with_a_lower_keep_epochs_fits_its_new_disks_or_is_refused(lab, disks):
+def test_a_finished_run_with_a_lower_keep_epochs_fits_its_new_disks(lab, disks):
     # An epoch takes 9.5 MB, so a disk holds two with ease, and never all.
     model = {"kind": "gcn", "num_layers": 3, "hidden_channels": 512}
     training = {"epochs": 14, "eval_every": 0, "keep_epochs": "all", "backup": "backup"}
@@ -233,7 +232,13 @@ def test_a_finished_run_with_a_lower_keep_epochs_fits_its_new_disks_or_is_refuse
     wait_until("the end, or an older epoch", lambda: train.poll() is not None or older())
     if older():
         pytest.fail("disks that cannot hold all the epochs are handed those that no plan counted")
-    assert train.returncode in (0, 3), train.log.read_text()
+    assert train.returncode == 0, train.log.read_text()
+    lab.stratum("verify", job.run)
+    kept = {int(it.name) for it in job.run.folder.glob("kept/second/epochs/*")}
+    assert kept == {int(it.name) for it in job.run.folder.glob("kept/epochs/*")} > {0, 13, 14}
+    lab.export(job.run, "--epoch", min(kept - {0}))
+    lab.stratum("predict", job.run, "rows.npy")
+    assert not older()
 
 
 def endless_and_all_kept(lab: Lab, disks: Disks) -> Job:

@@ -10,8 +10,11 @@
 
 **Tried again.** The testing of this fix found that `verify` missed the others until the next save. It now lets them go by the same rule (`test_verify_misses_no_epoch_that_a_lower_keep_epochs_has_let_go` in `tests/test_backup_claims.py`).
 
-**Still open.** A run that has finished keeps what it did, so it and a prediction still hand all over. The plan would have to count those. No fix was tried.
-`test_a_finished_run_with_a_lower_keep_epochs_fits_its_new_disks_or_is_refused` in `tests/test_disks.py` is expected to fail. The prediction has no test.
-It fails once an older epoch is on a disk that cannot hold them all. Waiting for the full disk was tried: in 1 of 17 runs `train` ended first.
+**And again.** A run that had finished, and a prediction, still handed all over, since a finished run keeps what it did. But the run's folder has those epochs, so the machines need not.
+Now every command hands over only what the job keeps, and a prediction's own epoch. The others stay in the folder, where `export` finds them and the collection from real machines gives them a second copy.
+The restorer, `verify` and the backup share that rule (`asked_for` in `crates/protocol/src/backup.rs`).
 
-**Test.** `machines_that_train_on_get_no_more_epochs_than_their_job_keeps` in `crates/submit/src/restore.rs`.
+**Not chosen.** Planning for all that the last record keeps would refuse a run that fits. Bringing the lower setting into force at once would delete epochs of a run that trains nothing.
+
+**Tests.** `machines_get_no_more_epochs_than_their_job_keeps` in `crates/submit/src/restore.rs`, and `test_a_finished_run_with_a_lower_keep_epochs_fits_its_new_disks` in `tests/test_disks.py`.
+That fails once an older epoch is on a disk that cannot hold them all. Waiting for the full disk was tried: in 1 of 17 runs `train` ended first.

@@ -10,7 +10,7 @@ use stratum_cluster::assignment::{Subject, training};
 use stratum_cluster::net::Query;
 use stratum_cluster::run_folder::JOB;
 use stratum_job::{Job, Launcher};
-use stratum_protocol::backup::keeping;
+use stratum_protocol::backup::asked_for;
 use stratum_protocol::saved::Saved;
 use stratum_protocol::store::{Contents, LocalState};
 use stratum_protocol::{Epoch, Machine, Pieces, Record, Source, listed};
@@ -108,11 +108,8 @@ fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>
         good.is_empty() && bad.is_empty() && (is_a_gap || never_had.contains(epoch))
     };
     // New machines get only what a lower `keep_epochs` keeps, though no record says so until the next is saved.
-    let going_on =
-        commit_log.get(saved).zip(subject.map(|it| training(&it.job))).filter(|(last, it)| !last.ends(it));
-    let asked = going_on.map(|(last, training)| {
-        let recorded = commit_log.since(0).iter().map(|it| it.epoch).collect();
-        keeping(&Record { kept_from: saved, ..last.clone() }, training.keep, &recorded)
+    let asked = commit_log.get(saved).zip(subject).map(|(last, subject)| {
+        asked_for(last, training(&subject.job).keep, &commit_log.since(0).iter().map(|it| it.epoch).collect())
     });
     let is_let_go = |it: &Finding| {
         it.bad.is_empty() && promise.lacking(it) > 0 && asked.is_some_and(|asked| !asked.keeps(it.epoch))

@@ -27,6 +27,12 @@ pub fn keeping(newest: &Record, keep: Option<u64>, good: &BTreeSet<Epoch>) -> Ke
     Keeping { from: own.min(newest.kept_from), ..newest.keeping() }
 }
 
+/// What a job that is to `keep` so many asks for of the `saved` epochs. That is less than the `newest` record keeps if
+/// `keep_epochs` was lowered since, and a store that lacks the others is not given them.
+pub fn asked_for(newest: &Record, keep: Option<u64>, saved: &BTreeSet<Epoch>) -> Keeping {
+    keeping(&Record { kept_from: newest.epoch, ..newest.clone() }, keep, saved)
+}
+
 /// What a machine has learnt from the backup, which alone can show that all disks within reach are old.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BackupWord {

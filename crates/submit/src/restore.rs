@@ -14,19 +14,20 @@ use std::thread::JoinHandle;
 use anyhow::Result;
 use stratum_archive::{Holder, complete_local_shards, records_from};
 use stratum_base::timeouts::{SILENCE, STORE_SCAN};
+use stratum_cluster::assignment::training;
 use stratum_cluster::disk::store_at;
 use stratum_cluster::etcd::SUBMITTER;
 use stratum_cluster::net::Status;
 use stratum_cluster::process::background;
 use stratum_cluster::run_folder::{MACHINES, RAY, RunFolder};
-use stratum_job::Launcher;
+use stratum_job::{Job, Launcher};
 use stratum_launcher::{Absent, FormerHosts, Search};
 use stratum_protocol::agent::{Inheritance, Wanted};
-use stratum_protocol::backup::keeping;
+use stratum_protocol::backup::asked_for;
 use stratum_protocol::store::is_verdict;
 use stratum_protocol::{
     AssignmentId, Cause, Epoch, Goal, Machine, Pieces, Record, Remedy, RunSpec, Share, Source, Stall, Time,
-    Training, listed,
+    listed,
 };
 
 use crate::bequest::Bequest;
@@ -90,6 +91,8 @@ pub struct Restorer {
     /// That command's assignment. A machine that has not heard of it speaks from an old disk.
     filed: AssignmentId,
     has_emulated_machines: bool,
+    /// The job's `keep_epochs`, which is what the machines' disks are planned for.
+    keep: Option<u64>,
     looking: Option<JoinHandle<Estate>>,
     rounds: u32,
     due: Time,
@@ -102,8 +105,9 @@ pub struct Restorer {
 }
 
 impl Restorer {
-    pub fn new(launcher: Launcher, is_unsettled: bool, filed: AssignmentId) -> Self {
-        Self { is_unsettled, filed, has_emulated_machines: launcher == Launcher::Local, ..Self::default() }
+    pub fn new(job: &Job, is_unsettled: bool, filed: AssignmentId) -> Self {
+        let has_emulated_machines = job.cluster.launcher == Launcher::Local;
+        Self { is_unsettled, filed, has_emulated_machines, keep: training(job).keep, ..Self::default() }
     }
 
     /// Whether a start waits for a host or a disk that may have its epoch, which has been told as a stall.
@@ -239,12 +243,7 @@ impl Session<'_> {
             ahead: ahead.map(|address| Holder::Agent(self.client.clone(), address)).collect(),
             agents: self.statuses.keys().filter_map(agent).collect(),
             base: if let Some(Goal::Predict(epoch)) = goal { Some(epoch) } else { None },
-            training: match goal
-                .or_else(|| self.monitor.as_ref().map(|_| self.assignment().standing().spec.goal))
-            {
-                Some(Goal::Train(training)) => Some(training),
-                _ => None,
-            },
+            keep: self.restorer.keep,
             told: self.log.is_some().then(|| self.told().epoch),
             in_part: shares
                 .filter(|(it, _)| !held.contains(it))
@@ -367,8 +366,7 @@ struct Inquiry {
     agents: Vec<(Machine, Holder)>,
     /// The epoch that a pass is to start from.
     base: Option<Epoch>,
-    /// What the machines are to train, if anything.
-    training: Option<Training>,
+    keep: Option<u64>,
     /// The last epoch that the user has been told of, if the command has the log.
     told: Option<Epoch>,
 }
@@ -459,12 +457,9 @@ impl Inquiry {
         // Machines that have gone on since may have removed that one.
         let later = self.held.range(..self.synced).next_back().copied().filter(|_| last.is_some());
         estate.needed = self.base.or(last.max(later));
-        // A lower `keep_epochs` comes into force with the next record, and the disks are planned for no more.
-        let planned = estate.latest.as_ref().zip(self.training).filter(|(it, training)| !it.ends(training));
-        let planned = planned.map(|(latest, training)| {
-            let all = lacking.keys().chain(&self.held).copied().collect();
-            keeping(&Record { kept_from: latest.epoch, ..latest.clone() }, training.keep, &all)
-        });
+        // The disks are planned for the job. What only the last record keeps stays in the folder.
+        let all = lacking.keys().chain(&self.held).copied().collect();
+        let planned = estate.latest.as_ref().map(|latest| asked_for(latest, self.keep, &all));
         for (&epoch, paths) in lacking.iter().rev().filter(|(epoch, _)| Some(**epoch) <= last) {
             // An epoch that is past keeping still serves a run that must go back, if nothing newer is left.
             let is_newest = estate.copies.is_empty() && self.held.last() < Some(&epoch);
@@ -511,7 +506,7 @@ mod tests {
             ahead: Vec::new(),
             agents: Vec::new(),
             base: None,
-            training: None,
+            keep: None,
             told: Some(10),
         }
     }
@@ -525,7 +520,7 @@ mod tests {
     }
 
     #[test]
-    fn machines_that_train_on_get_no_more_epochs_than_their_job_keeps() -> io::Result<()> {
+    fn machines_get_no_more_epochs_than_their_job_keeps() -> io::Result<()> {
         let folder = tempfile::tempdir()?;
         let store = store_at(folder.path().join("kept"));
         let first = Record::after(None, &Default::default(), "w".into(), Vec::new(), Default::default());
@@ -533,14 +528,13 @@ mod tests {
             Vec::from_iter((0..=10).map(|epoch| Record { epoch, best: Some((3, 0.0)), ..first.clone() }));
         std::fs::create_dir(&store.0.root).and_then(|()| store.record(&records))?;
         (0..=10).try_for_each(|epoch| store.keep_shard(epoch, b"shard", "w"))?;
-        let offered = |epochs, keep| {
-            let mut training = Training { keep, ..Training::default() };
-            training.cadence.epochs = epochs;
-            let estate = Inquiry { training: Some(training), ..inquiry(&folder, &[], 0) }.in_folder();
+        let offered = |base, keep| {
+            let estate = Inquiry { base, keep, ..inquiry(&folder, &[], 0) }.in_folder();
             Vec::from_iter(estate.copies.into_keys())
         };
-        assert_eq!(offered(12, Some(2)), [0, 3, 9, 10]);
-        assert_eq!([offered(12, None).len(), offered(10, Some(2)).len()], [11; 2]);
+        assert_eq!(offered(None, Some(2)), [0, 3, 9, 10]);
+        assert_eq!(offered(Some(5), Some(2)), [0, 3, 5, 9, 10]);
+        assert_eq!(offered(None, None).len(), 11);
         Ok(())
     }
 

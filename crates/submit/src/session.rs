@@ -184,7 +184,7 @@ impl<'a> Session<'a> {
         };
         let (filed, state) = (folder.assignment()?, folder.state()?);
         let filed_id = filed.as_ref().map(|it| it.spec.id).unwrap_or_default();
-        let restorer = Restorer::new(job.cluster.launcher, !roster.contacts().is_empty(), filed_id);
+        let restorer = Restorer::new(job, !roster.contacts().is_empty(), filed_id);
         let directory = Directory { roster, ..Directory::default() };
         let offer = Arc::new(Mutex::new(Offer { directory, ..Offer::default() }));
         let (contact, (deliver, received), offered) =

@@ -16,7 +16,7 @@ use stratum_cluster::disk::{self, Folder, store_at};
 use stratum_cluster::net::Query;
 use stratum_cluster::run_folder::{NAMES, RunFolder};
 use stratum_protocol::agent::Wanted;
-use stratum_protocol::backup::keeping;
+use stratum_protocol::backup::{asked_for, keeping};
 use stratum_protocol::store::{Manifest, Store, is_verdict};
 use stratum_protocol::{CommitLog, Epoch, Machine, Record, Review};
 
@@ -210,7 +210,7 @@ impl Round<'_, '_> {
         let may_be_held = |epoch: &Epoch| is_any_silent || held.values().any(|it| it.contains(epoch));
         // A run that has finished keeps what it did, though `keep_epochs` is lowered.
         let saved = self.all.recorded.since(0).iter().map(|it| it.epoch).collect();
-        let asked = keeping(&Record { kept_from: newest.epoch, ..newest.clone() }, self.keep(), &saved);
+        let asked = asked_for(&newest, self.keep(), &saved);
         let lost = self.assignment.subject.never_had();
         let is_wanted = |&epoch: &Epoch| newest.keeps(epoch) && asked.keeps(epoch) && !lost.contains(&epoch);
         for epoch in self.review(&newest).lacking.into_iter().filter(is_wanted).filter(may_be_held) {

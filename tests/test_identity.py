@@ -1,9 +1,11 @@
 """No run is taken for another, whatever becomes of its path, its credentials or its command."""
 
 import itertools
+import json
 import os
 import shutil
 import signal
+import zlib
 from pathlib import Path
 
 import numpy as np
@@ -74,7 +76,6 @@ def test_so_does_a_snapshot_that_has_its_inode(lab: Lab) -> None:
     assert "is a copy of the run" in lab.run(*apart, lab.binary, copy, code=2).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an upgrade looks the same")
 def test_a_killed_run_that_is_copied_onto_a_longer_one_is_refused(lab: Lab) -> None:
     new = lab.job(lab.dataset(graphs.messy()), **grid(2, 1))
     old = successor(lab, new, 12, optimizer={"lr": 0.001})
@@ -82,8 +83,7 @@ def test_a_killed_run_that_is_copied_onto_a_longer_one_is_refused(lab: Lab) -> N
         shutil.copytree(lab.train(job), mixed := lab.folder / "mixed", dirs_exist_ok=True)
     lines = (log := mixed / "events.jsonl").read_text().splitlines(keepends=True)
     log.write_text("".join(it for it in lines if '"finished"' not in it))
-    if "wrote epoch 12" in lab.start("export", mixed, "out").finish(code=None):
-        pytest.fail("it gives the other run's weights")
+    assert "of another job" in lab.stratum("export", mixed, "out", code=2).stderr
 
 
 def fail_if_a_mixture_gives_the_old_weights(lab: Lab, old: Job, new: Job) -> None:
@@ -102,7 +102,6 @@ def fail_if_a_mixture_gives_the_old_weights(lab: Lab, old: Job, new: Job) -> Non
         np.testing.assert_equal(given, own)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the log's hash is not held")
 def test_a_mixture_with_as_long_a_run_of_real_machines_gives_no_other_weights(lab: Lab) -> None:
     lab.train(new := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
     old = successor(lab, new, 6, optimizer={"lr": 0.001}, cluster=MANUAL)
@@ -112,7 +111,6 @@ def test_a_mixture_with_as_long_a_run_of_real_machines_gives_no_other_weights(la
     fail_if_a_mixture_gives_the_old_weights(lab, old, new)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a job's id has no lineage")
 def test_a_mixture_of_one_job_from_two_runs_gives_no_other_weights(lab: Lab) -> None:
     first = lab.job(lab.dataset(graphs.messy()), training={"epochs": 2}, **grid(2, 1))
     second = successor(lab, first, 2, optimizer={"lr": 0.001})
@@ -122,7 +120,6 @@ def test_a_mixture_of_one_job_from_two_runs_gives_no_other_weights(lab: Lab) -> 
     fail_if_a_mixture_gives_the_old_weights(lab, old, new)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an upgrade looks the same")
 def test_a_mixture_whose_new_run_was_killed_gives_no_other_weights(lab: Lab) -> None:
     lab.train(new := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
     lab.train(old := successor(lab, new, 12, optimizer={"lr": 0.001}))
@@ -134,6 +131,45 @@ def test_a_mixture_whose_new_run_was_killed_gives_no_other_weights(lab: Lab) -> 
     train.wait()
     lab.close()
     fail_if_a_mixture_gives_the_old_weights(lab, old, new)
+
+
+def rewrite_manifests(run: Run, since: int, **fields: str | None) -> None:
+    for path in run.folder.glob("**/epochs/*/manifest"):
+        if int(path.parent.name) >= since:
+            text = json.dumps(json.loads(path.read_text().partition(" ")[2]) | fields)
+            path.write_text(f"{zlib.crc32(text.encode()):08x} {text}\n")
+
+
+def break_log_off(run: Run, epoch: int) -> None:
+    """As if `train` had been killed once it had logged that epoch."""
+    lines = (log := run.folder / "events.jsonl").read_text().splitlines(keepends=True)
+    events = [(it["event"], it.get("epoch")) for it in map(json.loads, lines)]
+    log.write_text("".join(lines[: events.index(("epoch_saved", epoch)) + 1]))
+
+
+def test_nor_does_one_of_a_release_that_named_no_lineage(lab: Lab) -> None:
+    lab.train(new := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    lab.train(old := successor(lab, new, 12, optimizer={"lr": 0.001}))
+    for job in (old, new):
+        rewrite_manifests(job.run, 0, lineage=None)
+    break_log_off(new.run, 6)
+    fail_if_a_mixture_gives_the_old_weights(lab, old, new)
+
+
+def test_nor_one_with_a_run_that_ended_before_the_inherited_epochs_do(lab: Lab) -> None:
+    lab.train(first := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    lab.stratum("train", new := successor(lab, first, 8), "--from", first.run)
+    tables = grid(3, 1, machines=3) | {"optimizer": {"lr": 0.001}, "training": {"epochs": 5}}
+    for run in (lab.train(lab.job(lab.dataset(graphs.messy()), **tables)), new.run):
+        lab.run("cp", "-aT", run, mixed := lab.folder / "mixed")
+    assert "of another job" in lab.stratum("export", mixed, "out", "--epoch", 5, code=2).stderr
+
+
+def test_unlogged_epochs_count_though_a_later_build_has_called_the_job_otherwise(lab: Lab) -> None:
+    run = lab.train(lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    rewrite_manifests(run, 6, job="another name")
+    break_log_off(run, 5)
+    assert "wrote epoch 6" in lab.start("export", run, "out").finish()
 
 
 @pytest.mark.parametrize("machines", [2, 3])

@@ -6,14 +6,22 @@
 
 **Cause.** The record beside a copy stands in for a lost line of the commit log, also beyond its end. A store that the new run does not have keeps its whole log too.
 
-**Fix.** While the log has ended and no command trains, commands refuse a folder with a later committed epoch whose manifest names another job than that of the log's last epoch.
+**Fix.** Each manifest names the run's *lineage*: a hash of its job and of the epoch that it inherited, which is worked out once and so outlasts upgrades.
+Unless `train` is at work in the folder, commands refuse it if any store's newest epoch is another run's (`crates/cluster/src/copies.rs`).
 
-**Not chosen.** Holding manifests to the run's own `job_id` would refuse sound runs, as a later build may call the same job otherwise. For that reason a mixed folder still passes if its log has no ending, as when the run was copied while it trained.
+| that epoch | is another run's if |
+|---|---|
+| names another lineage | it is later than the inherited epochs, or any store has recorded other weights for it |
+| names none, and another job than this build does | any store has recorded other weights for it, or it lies beyond the log, whose last epoch names another job and ends the run or is this build's |
 
-**Cost.** `train` reads the log once more before it starts.
+**The first fix** compared only the jobs' ids, beyond the end of a log that had ended. It passed three mixtures: a killed run, an old run as long that has `kept/`, and one job `--from` two runs.
+In the second, the store that answers first decided: 240 exports gave the old run's weights about 7 times in 10, so the tests export 100 times.
 
-**Test.** `test_a_run_that_is_copied_onto_a_longer_one_is_refused` in `tests/test_identity.py`. Beside it, `test_a_killed_run_that_is_copied_onto_a_longer_one_is_refused` is expected to fail.
+**Not chosen.** Holding manifests to the run's `job_id` would refuse sound runs, as a later build may call the same job otherwise.
+So might holding every record to the log's hash, once a lost epoch has been redone with other bits. A lineage in each record would grow every log and backup.
 
-**Still open.** The testing of this fix found two more mixtures that pass: an old run that is as long and has `kept/`, and two runs of one job `--from` different runs. Holding each store's record of the log's last epoch to the log's own hash should catch the first. That was not tried.
-In the first, the store that answers first decides: 240 exports gave the old run's weights about 7 times in 10, so the test exports until it sees them, up to 100 times.
-Both, and a `train` that is really killed, are expected failures: `test_a_mixture_*` in `tests/test_identity.py`.
+**Cost.** Every command reads one more record and manifest from each store in the folder, all at once. A store that hangs for 3 s is not judged.
+
+**Tests.** Those of copied runs and mixtures in `tests/test_identity.py`. One shows that a job which a later build calls otherwise still passes.
+
+**What is left.** Two runs of 0.2.0 that differ only in their `--from` left nothing that tells their later epochs apart.

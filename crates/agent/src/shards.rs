@@ -184,4 +184,8 @@ impl Supply for Supplier {
     fn job(&self) -> Option<String> {
         self.0.assignment().map(|assignment| assignment.subject.job_id())
     }
+
+    fn lineage(&self) -> Option<String> {
+        self.0.assignment()?.subject.lineage.name()
+    }
 }

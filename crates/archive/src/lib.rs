@@ -232,9 +232,7 @@ impl Archive {
         }
         archive.read_own_stores();
         archive.miss_the_returned();
-        if let Some(it) =
-            archive.assignment.as_ref().filter(|_| archive.saved.epoch() > archive.log.told.epoch)
-        {
+        if let Some(it) = &archive.assignment {
             archive.folder.check_is_one_run(&archive.log, &it.subject)?;
         }
         archive.saved =

@@ -5,20 +5,65 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use stratum_base::bad_input;
-use stratum_protocol::store::{LOG_FILE, Store};
+use stratum_base::progress::unless_hung;
+use stratum_base::timeouts::PROMPT;
+use stratum_protocol::store::{LOG_FILE, Manifest, Store};
 use stratum_protocol::{Epoch, Record};
 
 use crate::assignment::{ASSIGNMENT_FILE, Assignment, Subject};
 use crate::disk::{Folder, last_recorded, replace_durably, store_at};
 use crate::events::LogState;
+use crate::process::background;
 use crate::run_folder::{CREDENTIALS, EVENTS, RunFolder};
 
 /// The record of `epoch`, or of the later one that has skipped it.
 fn record_in(store: &Path, epoch: Epoch) -> Option<Record> {
     store_at(store).records_from(epoch).ok()?.into_iter().next().filter(|it| it.first_epoch() <= epoch)
+}
+
+/// What tells a run's epochs from another's.
+struct Judge {
+    stores: Vec<Store<Folder>>,
+    lineage: Option<String>,
+    /// What this build calls the job.
+    job: String,
+    inherited: Epoch,
+    last_logged: Epoch,
+    has_ended: bool,
+}
+
+impl Judge {
+    /// The newest committed epoch in `store`, if that is not the run's.
+    fn foreign_epoch(&self, store: &Store<Folder>) -> Option<Epoch> {
+        let epoch = store.epochs().into_iter().rev().find(|&it| store.label_of(it).is_some())?;
+        let copy = store.manifest(epoch).ok()?;
+        let is_foreign = match copy.lineage.as_ref().zip(self.lineage.as_ref()) {
+            Some((theirs, ours)) => theirs != ours && (epoch > self.inherited || self.is_contradicted(&copy)),
+            None => {
+                copy.job.as_ref().is_some_and(|job| *job != self.job)
+                    && (self.is_contradicted(&copy) || self.follows_another_job(&copy))
+            }
+        };
+        is_foreign.then_some(epoch)
+    }
+
+    /// Whether any store has recorded other weights for its epoch.
+    fn is_contradicted(&self, copy: &Manifest) -> bool {
+        let mut records = self.stores.iter().filter_map(|it| record_in(&it.0.root, copy.epoch));
+        records.any(|it| it.epoch == copy.epoch && it.weights_sha256 != copy.weights_sha256)
+    }
+
+    /// For a `copy` of an earlier release, which names no lineage: whether it lies beyond the log, and names another job
+    /// than the log's last epoch. An upgrade does that too, but not after the log's end or this build's own epochs.
+    fn follows_another_job(&self, copy: &Manifest) -> bool {
+        let mut last = self.stores.iter().filter_map(|it| it.manifest(self.last_logged).ok()?.job);
+        (self.inherited + 1..copy.epoch).contains(&self.last_logged)
+            && last.any(|job| Some(&job) != copy.job.as_ref() && (self.has_ended || job == self.job))
+    }
 }
 
 impl RunFolder {
@@ -46,29 +91,34 @@ impl RunFolder {
         })
     }
 
-    /// Fails if another job's epochs lie beyond the end of the run's `log`. They would pass for its latest.
+    /// Fails if a store's newest epoch is another run's. It could pass for the latest, or for the run's own of that number.
     ///
-    /// A later build may call the same job otherwise, so that shows only while the run is at rest.
+    /// Where it is the run's own, so is the store's commit log, and older copies are held to that.
     pub fn check_is_one_run(&self, log: &LogState, subject: &Subject) -> Result<()> {
-        let last = log.told.epoch;
-        if log.ending.is_none() || last <= subject.inherited_epoch() || self.follower().is_some() {
+        // That command has checked, and a disk that hangs must hide none of its stalls.
+        if self.follower().is_some() {
             return Ok(());
         }
-        let stores = Vec::from_iter(self.stores().into_iter().map(|(_, path)| store_at(path)));
-        let job_of = |store: &Store<Folder>, epoch| store.manifest(epoch).ok()?.job;
-        for store in &stores {
-            let epochs = store.epochs();
-            let later = epochs.range(last + 1..).rev().find(|&&it| store.label_of(it).is_some());
-            if let Some((epoch, job)) = later.and_then(|&it| Some((it, job_of(store, it)?)))
-                && stores.iter().filter_map(|it| job_of(it, last)).any(|own| own != job)
-            {
-                bad_input!(
-                    "the run in {} ends at epoch {last}, and {} has an epoch {epoch} of another job, as if one run had \
-                     been copied onto another. Copy the run again, into an empty folder",
-                    self.0.display(),
-                    store.0.root.display()
-                );
-            }
+        let judge = Arc::new(Judge {
+            stores: self.stores().into_iter().map(|(_, path)| store_at(path)).collect(),
+            lineage: subject.lineage.name(),
+            job: subject.job_id(),
+            inherited: subject.inherited_epoch(),
+            last_logged: log.told.epoch,
+            has_ended: log.ending.is_some(),
+        });
+        let looks = Vec::from_iter(judge.stores.iter().cloned().map(|store| {
+            let judge = judge.clone();
+            let look = move || Some((judge.foreign_epoch(&store)?, store.0.root));
+            background("copies", move || unless_hung(PROMPT, look))
+        }));
+        if let Some((epoch, store)) = looks.into_iter().find_map(|look| look.join().ok()?.ok()?) {
+            bad_input!(
+                "{} has an epoch {epoch} of another job than the run in {}, as if one run had been copied onto another. \
+                 Copy the run again, into an empty folder",
+                store.display(),
+                self.0.display()
+            );
         }
         Ok(())
     }

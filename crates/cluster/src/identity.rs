@@ -45,6 +45,11 @@ impl Lineage {
         Self(subject.lineage.0.or_else(|| Sha256::digest(subject.job_id() + first).first_chunk().copied()))
     }
 
+    /// What the manifests of its checkpoints call it, if it is known.
+    pub fn name(self) -> Option<String> {
+        self.0.map(|bytes| format!("{:016x}", u64::from_be_bytes(bytes)))
+    }
+
     /// Whether both are known, and differ.
     pub fn excludes(self, other: Self) -> bool {
         self.0.zip(other.0).is_some_and(|(ours, theirs)| ours != theirs)

@@ -79,6 +79,10 @@ pub trait Supply {
     fn job(&self) -> Option<String> {
         None
     }
+    /// Likewise, their [lineage](crate::store::Manifest::lineage).
+    fn lineage(&self) -> Option<String> {
+        None
+    }
 }
 
 /// Whose fault a failure is.

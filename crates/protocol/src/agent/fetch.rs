@@ -44,7 +44,8 @@ impl<D: Disk, S: Supply> Fetch<'_, D, S> {
     }
 
     fn unhashed(&self, shards: Vec<Checksum>) -> Manifest {
-        Manifest { epoch: self.epoch, job: self.supply.job(), shards, ..Manifest::default() }
+        let (job, lineage) = (self.supply.job(), self.supply.lineage());
+        Manifest { epoch: self.epoch, job, lineage, shards, ..Manifest::default() }
     }
 
     fn manifest_of(&self, holder: Option<&Machine>) -> Result<Manifest, Failure> {

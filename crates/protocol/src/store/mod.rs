@@ -145,6 +145,9 @@ pub struct Manifest {
     /// Identifies the job that computed it. Earlier builds did not write this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub job: Option<String>,
+    /// Identifies the history that it is of, whatever a later build calls the job. Earlier builds did not write this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lineage: Option<String>,
     /// Ties the copy to the epoch's record.
     pub weights_sha256: String,
     /// Of the copy's shards. An epoch has one for each stage of the grid that wrote it, and for each node with learned embeddings.

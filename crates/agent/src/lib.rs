@@ -113,6 +113,7 @@ impl Loop {
                 Message::Directive(directive) => {
                     if self.leader.as_ref().is_some_and(|it| it.coordinator.address == from.contact.address) {
                         self.agent.obey(now, directive);
+                        self.file_returns();
                     }
                 }
                 Message::Follow(follow) => {
@@ -192,6 +193,16 @@ impl Loop {
             if self.context.options.command.is_none_or(|it| it == assignment.spec.issued().id.tiebreak()) {
                 self.context.etcd.follow(&assignment);
             }
+            *lock(&self.context.assignment) = Some(assignment);
+            self.context.save_assignment();
+        }
+    }
+
+    /// Saves the assignment again once the agent has learnt that a machine which it names as gone is back.
+    fn file_returns(&self) {
+        let returned = self.agent.returned();
+        if let Some(mut assignment) = self.context.assignment().filter(|it| it.spec.returned() != returned) {
+            Arc::make_mut(&mut assignment).spec.note_returns(&returned);
             *lock(&self.context.assignment) = Some(assignment);
             self.context.save_assignment();
         }

@@ -100,6 +100,7 @@ pub fn run(options: Options, ending: Ending) -> Result<()> {
     {
         // An earlier release recorded none.
         assignment.subject.lineage = Lineage::of(&assignment.subject);
+        assignment.spec.infer_returns(state.agent.commit_log());
         state.follow(now, Arc::new(assignment));
     }
     if !context.options.emulated {

@@ -231,7 +231,6 @@ impl Archive {
             archive.judge();
         }
         archive.read_own_stores();
-        archive.miss_the_returned();
         if let Some(it) = &archive.assignment {
             archive.folder.check_is_one_run(&archive.log, &it.subject)?;
         }
@@ -432,25 +431,6 @@ impl Archive {
             None => self.is_home && (self.silent.is_empty() || !self.folder.path(ASSIGNMENT).exists()),
         };
         self.saved = Saved::new(saved.epoch(), is_latest);
-    }
-
-    /// Machines that the user has named as gone may have come back with no command there to note it, and gone on since.
-    fn miss_the_returned(&mut self) {
-        let epoch = self.saved.epoch();
-        let is_unled = self.saved.is_latest() && !self.is_whole && !self.answers.are_led();
-        let Some(Assignment { spec, .. }) = self.assignment.as_ref().filter(|_| is_unled) else { return };
-        if spec.gone.is_empty() || Some(epoch) <= spec.reported {
-            return;
-        }
-        let holders = self.record_covering(epoch, PROMPT).map(|it| it.machines).unwrap_or_default();
-        let returned = Vec::from_iter(holders.into_iter().filter(|it| spec.gone.contains(it)));
-        if returned.is_empty() {
-            return;
-        }
-        self.assignment.iter_mut().for_each(|it| it.spec.gone.retain(|machine| !returned.contains(machine)));
-        self.answers.asked.extend(returned);
-        self.judge();
-        self.saved = Saved::new(epoch, self.saved.is_latest());
     }
 
     /// Raises the latest epoch to the last record in the folder. Beside a command that trains, a disk that hangs or fails

@@ -445,6 +445,7 @@ impl Assignment {
             machines,
             others,
             gone: Vec::new(),
+            returned: None,
             leave: None,
             reported: None,
             replace_after: subject

@@ -99,7 +99,7 @@ impl RunSpec {
 
     /// The slots that it was issued with, on the machines of `whole`, after the present ones were on those of `placement`.
     pub fn grown(&self, placement: &[Machine], whole: &[Machine], lot: u64) -> Self {
-        let mut next = Self { gone: self.gone.clone(), ..self.issued().clone() };
+        let mut next = self.issued().clone();
         next.readdress(whole);
         self.succeeded_by(next, placement, lot)
     }
@@ -134,6 +134,8 @@ impl RunSpec {
             id: AssignmentId(self.id.0 + 1 + lot % LONGEST_STEP),
             others: known.into_iter().filter(|machine| !next.machines.contains(machine)).cloned().collect(),
             origin: Some(self.issued().clone().into()),
+            gone: self.gone.clone(),
+            returned: self.returned.clone(),
             ..next
         }
     }

@@ -12,6 +12,7 @@
 //! | which epoch a command is told is the latest | `saved.rs` |
 //! | which epoch a run resumes from | `coordinator/base.rs` |
 //! | where its copies go | `pieces.rs`, `coordinator/placement.rs` |
+//! | whether a machine that was named as gone still is | `gone.rs` |
 //! | which epochs are kept | `keeping.rs` |
 //! | when a checkpoint is removed | `coordinator/removal.rs` |
 //! | when nodes start again, and when a machine is replaced | `coordinator/generation.rs` |
@@ -30,6 +31,7 @@ mod commit_log;
 pub mod coordinator;
 pub mod etcd_members;
 mod failure_detector;
+mod gone;
 mod keeping;
 mod leeway;
 mod location;

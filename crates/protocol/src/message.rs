@@ -147,6 +147,9 @@ impl Stored {
 pub struct Heartbeat {
     /// The assignment that the agent follows.
     pub assignment: AssignmentId,
+    /// The machines that this names as gone, and that the agent knows to have been back since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub returned: BTreeSet<Machine>,
     /// What it holds in memory.
     pub incarnation: Incarnation,
     /// Its host, if it can tell.
@@ -356,6 +359,9 @@ pub struct RunState {
     /// The machines that the nodes have run without, and that are still silent.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub departed: Vec<Machine>,
+    /// See [`Heartbeat::returned`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub returned: BTreeSet<Machine>,
     /// Rises whenever this coordinator ranks the holders of copies anew.
     #[serde(default)]
     pub ranking: u64,

@@ -200,6 +200,7 @@ impl Monitor {
     /// Takes in an agent's heartbeat.
     pub fn hear(&mut self, now: Time, machine: &Machine, mut heartbeat: Heartbeat) {
         self.commit_log.extend(&heartbeat.records);
+        self.spec.hear_of_returns(machine, &heartbeat);
         if heartbeat.assignment != self.spec.id {
             // A machine that never takes the assignment up is as good as unreachable.
             if now >= self.born + FIRST_ELECTION && self.detector.last_heartbeat(machine).is_some() {
@@ -612,9 +613,7 @@ impl Monitor {
         let known =
             BTreeSet::from_iter(self.detector.known().chain(&self.placement).chain(&self.spec.others));
         let unheard = Vec::from_iter(
-            known
-                .into_iter()
-                .filter(|it| self.detector.unheard_for(it) >= LATE && !self.spec.gone.contains(it)),
+            known.into_iter().filter(|it| self.detector.unheard_for(it) >= LATE && !self.spec.is_gone(it)),
         );
         if !self.placement.is_empty() && self.spec.could_run_on(unheard.len()) && !self.is_led(LATE) {
             return Some(Remedy::AskElsewhere { machines: unheard.into_iter().cloned().collect() });

@@ -11,6 +11,7 @@
 //! Nobody is told of a published epoch until `copies` machines know of it. So with no etcd, all machines but one still
 //! show how far anyone was told. A command that finds the news half spread [spreads it](Answers::rumour) itself.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -260,14 +261,17 @@ impl Answers {
         current.filter_map(|it| it.run.as_deref()).max_by_key(|run| run.version())
     }
 
-    /// The machines that are known and have not answered, but for those that the user has named as gone.
+    /// The machines that are known and have not answered, but for those that are gone.
     pub fn silent(&self, spec: &RunSpec) -> Vec<Machine> {
-        let placed = self.run().into_iter().flat_map(|run| &run.placement);
-        let known =
-            BTreeSet::from_iter(self.asked.iter().chain(&spec.machines).chain(&spec.others).chain(placed));
+        let (mut spec, placed) = (Cow::Borrowed(spec), self.run().into_iter().flat_map(|run| &run.placement));
+        for (machine, heartbeat) in self.heartbeats.iter().filter(|(_, it)| !it.returned.is_empty()) {
+            spec.to_mut().hear_of_returns(machine, heartbeat);
+        }
+        let named = [&spec.machines, &spec.others, &spec.gone].into_iter().flatten();
+        let known = BTreeSet::from_iter(self.asked.iter().chain(named).chain(placed));
         known
             .into_iter()
-            .filter(|it| !self.heartbeats.contains_key(it) && !spec.gone.contains(it))
+            .filter(|it| !self.heartbeats.contains_key(it) && !spec.is_gone(it))
             .cloned()
             .collect()
     }

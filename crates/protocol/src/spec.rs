@@ -210,9 +210,12 @@ pub struct RunSpec {
     pub origin: Option<Box<RunSpec>>,
     /// Machines without a slot that are known to the run, and so may hold copies.
     pub others: Vec<Machine>,
-    /// Machines that the user has named as gone for good, so that nothing on them is waited for.
+    /// Machines that the user has named as gone for good, whether or not each [still is](Self::is_gone).
     #[serde(default)]
     pub gone: Vec<Machine>,
+    /// Those of them that have been back since. Unlike all else, this grows under one id. Earlier releases left it unset.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returned: Option<BTreeSet<Machine>>,
     /// The fewest slots of any earlier plan that machines beyond a cut may still be training on.
     #[serde(default)]
     pub earlier_slots: Option<usize>,

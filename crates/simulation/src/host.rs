@@ -1,7 +1,7 @@
 //! One machine: its disk, and while it has power, its agent, its nodes and perhaps the coordinator.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -13,7 +13,8 @@ use stratum_protocol::coordinator::Answer;
 use stratum_protocol::store::{Checksum, Disk, Store, shard_path};
 use stratum_protocol::tenure::Tenure;
 use stratum_protocol::{
-    Agent, Clock, Coordinator, Epoch, GenerationId, Goal, Location, Machine, Origin, Source, Time,
+    Agent, AssignmentId, Clock, Coordinator, Epoch, GenerationId, Goal, Location, Machine, Origin, Source,
+    Time,
 };
 
 use crate::disk::SimulatedDisk;
@@ -35,6 +36,8 @@ pub struct Host {
     pub tiles_hang: bool,
     /// Since when its reads hang.
     pub reads_hang: Option<Time>,
+    /// The assignment that its agent last followed, and the returns that it has filed with that.
+    pub returned: (AssignmentId, BTreeSet<Machine>),
     pub up: Option<Up>,
 }
 
@@ -102,7 +105,11 @@ impl World {
         let mut agent = Agent::new(Time::ZERO, host.name.clone(), id, host.store.recover())
             .at(Some(location))
             .in_rack(rack);
-        agent.follow(Time::ZERO, self.submitter.spec_of(index).clone());
+        let mut spec = self.submitter.spec_of(index).clone();
+        if spec.id == host.returned.0 {
+            spec.note_returns(&host.returned.1);
+        }
+        agent.follow(Time::ZERO, spec);
         let (nodes, outbox, disk_work, leader, tenure, coordinator) = Default::default();
         let (clock, renew_at, ran_at) = (Clock::new(self.now), self.now, self.now);
         host.up = Some(Up {
@@ -130,10 +137,11 @@ impl World {
         let ids: Vec<_> = self.hosts[index].nodes().map(|(id, _)| id).collect();
         let said: Vec<_> = ids.into_iter().map(|id| (id, self.step_node(index, id))).collect();
         let (done, is_old) = (self.do_disk_work(index), self.follows_old_etcd(index));
-        let (now, reaches_etcd, Host { name, store, up, .. }) =
+        let (now, reaches_etcd, Host { name, store, up, returned, .. }) =
             (self.now, self.reaches_etcd(index), &mut self.hosts[index]);
         let Some(up) = up else { return Ok(()) };
         let time = up.clock.read(now);
+        *returned = (up.agent.assignment(), up.agent.returned());
         up.agent.on_gap(time, up.clock.take_gap());
         if now >= std::mem::replace(&mut up.ran_at, now) + LATE {
             up.agent.on_return(time);

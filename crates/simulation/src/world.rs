@@ -180,6 +180,7 @@ impl World {
             name,
             store: Store(disk()),
             backup: disk(),
+            returned: Default::default(),
             is_frozen: false,
             disk_hangs: false,
             tiles_hang: false,

@@ -153,11 +153,7 @@ impl Session<'_> {
 
     fn collect(&mut self, launcher: Launcher) -> Result<Collected> {
         let named = self.given_up.iter().map(|name| Machine::from(name.as_str()));
-        // One that holds the latest epoch has come back since it was named.
-        let latest = self.monitor.as_ref().and_then(|it| it.commit_log().latest());
-        let is_back = |name: &&Machine| latest.is_some_and(|it| it.machines.contains(name));
-        let lost =
-            BTreeSet::from_iter(named.chain(self.losses.gone.iter().filter(|it| !is_back(it)).cloned()));
+        let lost = BTreeSet::from_iter(named.chain(self.losses.gone.iter().cloned()));
         // A Slurm machine has nothing that its mirror lacks, and cannot be kept.
         let is_asked = |name: &_| match launcher {
             Launcher::Slurm => self.statuses.contains_key(name),

@@ -9,14 +9,16 @@ use stratum_cluster::assignment::Assignment;
 use stratum_cluster::run_folder::RAY;
 use stratum_job::{Job, Launcher};
 use stratum_protocol::monitor::Event;
-use stratum_protocol::{Epoch, Heartbeat, Leave, Location, Machine, Remedy, RunSpec, listed};
+use stratum_protocol::{AssignmentId, Epoch, Heartbeat, Leave, Location, Machine, Remedy, RunSpec, listed};
 
 use crate::session::Session;
 
 /// What a command passes on with each assignment.
 pub struct Losses {
-    /// The machines that the user has named as gone, to this command or an earlier one.
+    /// The machines that the user has named as gone, to this command or an earlier one, and that still are.
     pub gone: BTreeSet<Machine>,
+    /// The assignment that the earlier names are from.
+    filed: AssignmentId,
     /// The leave that the run has to go back.
     pub leave: Option<Leave>,
     /// Whether no epoch can have been saved that the log has not been told of.
@@ -31,7 +33,8 @@ impl Losses {
     /// Goes on from the assignment that the run's folder has `filed`.
     pub fn new(job: &Job, filed: Option<&Assignment>) -> Self {
         Self {
-            gone: filed.iter().flat_map(|it| it.spec.gone.clone()).collect(),
+            gone: filed.map(|it| it.spec.still_gone()).unwrap_or_default(),
+            filed: filed.map(|it| it.spec.id).unwrap_or_default(),
             leave: None,
             knows_latest: false,
             floor: 0,
@@ -92,6 +95,17 @@ impl Session<'_> {
         Ok(())
     }
 
+    /// Takes in the returns that a machine's `heartbeat` shows, and tells whether any is news.
+    pub fn hear_of_returns(&mut self, machine: &Machine, heartbeat: &Heartbeat) -> bool {
+        // What the user has just typed is newer than any machine's word of others.
+        let id = if self.given_up.is_empty() { self.losses.filed } else { AssignmentId(u64::MAX) };
+        let mut named = RunSpec { id, ..RunSpec::default() };
+        named.name_as_gone(std::mem::take(&mut self.losses.gone));
+        named.hear_of_returns(machine, heartbeat);
+        self.losses.gone = named.still_gone();
+        self.losses.gone.len() < named.gone.len()
+    }
+
     /// Whether the leave still holds. Assignments carry it on for good, but it is spent once the run has got further.
     pub fn may_go_back(&self) -> bool {
         self.losses.leave.as_ref().is_some_and(|leave| self.told().epoch <= leave.up_to)
@@ -99,7 +113,7 @@ impl Session<'_> {
 
     /// Writes the leave into an assignment. Only a command that trains has a say in the leave.
     pub fn stamp_losses(&self, spec: &mut RunSpec) {
-        spec.gone = self.losses.gone.iter().cloned().collect();
+        spec.name_as_gone(self.losses.gone.iter().cloned());
         if self.log.is_some() {
             spec.leave.clone_from(&self.losses.leave);
         }

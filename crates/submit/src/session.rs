@@ -806,9 +806,9 @@ impl<'a> Session<'a> {
         let now = self.clock.now();
         self.update_roster(|roster| roster.meet(&from.name, from.contact));
         self.monitor.iter_mut().for_each(|monitor| monitor.hear(now, &from.name, status.heartbeat.clone()));
-        // The next command must not take a machine that has come back for gone. One that answers may still lack its disk.
-        let is_back = !status.heartbeat.stored.is_partial && status.heartbeat.stored.unreadable.is_empty();
-        if is_back && self.losses.gone.remove(&from.name) && self.monitor.is_some() && self.log.is_some() {
+        // The next command must not take a machine that has come back for gone.
+        if self.hear_of_returns(&from.name, &status.heartbeat) && self.monitor.is_some() && self.log.is_some()
+        {
             self.file_assignment();
         }
         self.losses.knows_latest |= status.heartbeat.vouches_for(self.told().epoch);

@@ -45,10 +45,19 @@ impl Backup {
             None => {
                 names.map_or(Ok(()), |names| folder.write_durably(NAMES, &names))?;
                 // Nothing is awaited of the old machines, and nobody has been told of a later epoch from here.
-                let (others, gone, rivals, leave, reported, earlier_slots) = Default::default();
+                let (others, gone, returned, rivals, leave, reported, earlier_slots) = Default::default();
                 let goal = Goal::Rest;
-                let spec =
-                    RunSpec { goal, others, gone, rivals, leave, reported, earlier_slots, ..assignment.spec };
+                let spec = RunSpec {
+                    goal,
+                    others,
+                    gone,
+                    returned,
+                    rivals,
+                    leave,
+                    reported,
+                    earlier_slots,
+                    ..assignment.spec
+                };
                 let state =
                     FolderState { has_ended: true, last_check: last_check.filter(|it| it.epoch <= newest) };
                 Filing { assignment: Assignment { spec, etcd: None, ..assignment }, state }

@@ -252,7 +252,7 @@ impl Agent {
             Some(whole) => self.spec.as_ref()?.grown(&run.placement, whole, lot),
             None => self.spec.as_ref()?.without(&run.placement, &run.overdue, lot)?,
         };
-        Some((self.with_the_returned(spec, run), run))
+        Some((spec, run))
     }
 
     /// Whether this machine is the one to look for better plans.
@@ -274,7 +274,7 @@ impl Agent {
         lot: u64,
     ) -> Option<RunSpec> {
         let run = self.unattended_run(now).filter(|_| self.may_plan(now) && replaced == self.assignment())?;
-        Some(self.with_the_returned(self.spec.as_ref()?.replanned(&run.placement, planned, lot)?, run))
+        self.spec.as_ref()?.replanned(&run.placement, planned, lot)
     }
 
     /// The coordinator's word, if that is on this machine and no command is there to issue assignments.
@@ -284,12 +284,9 @@ impl Agent {
         (is_here && run.is_unattended).then_some(run)
     }
 
-    /// Under a new id, nothing else would show that a machine which was named as gone has been back since.
-    fn with_the_returned(&self, mut spec: RunSpec, run: &RunState) -> RunSpec {
-        let holders = self.commit_log().since(0).iter().flat_map(|record| &record.machines);
-        let back = BTreeSet::from_iter(holders.chain(&run.placement).chain(&spec.machines));
-        spec.gone.retain(|machine| !back.contains(machine));
-        spec
+    /// See [`RunSpec::returned`]. It must be filed with the assignment.
+    pub fn returned(&self) -> BTreeSet<Machine> {
+        self.spec.as_ref().map(RunSpec::returned).unwrap_or_default()
     }
 
     /// The submitter has told the user that `saved` is saved, so no coordinator may go back behind it in silence.
@@ -378,6 +375,7 @@ impl Agent {
             self.nodes.note_commit();
             self.fetched.clear();
         }
+        self.spec.iter_mut().for_each(|spec| spec.note_returns(&run.returned));
         self.first_generation.get_or_insert(run.generation);
         self.highest_generation = run.generation;
         self.on_reported(run.saved, run.knows_latest);
@@ -696,6 +694,7 @@ impl Agent {
         let beats_lived = now.saturating_sub(self.born).as_millis().div_ceil(HEARTBEAT.as_millis()) as u32;
         Heartbeat {
             assignment: self.assignment(),
+            returned: self.returned(),
             incarnation: self.incarnation(),
             run: self.directive.as_ref().map(|directive| directive.run.clone()),
             silences: own

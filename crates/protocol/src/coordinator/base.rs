@@ -249,13 +249,14 @@ impl Coordinator {
     /// The machines that are absent, and those that are here but `cannot_read`, unless the user has given them up.
     fn unread(&self, cannot_read: impl Fn(&Heartbeat) -> bool) -> BTreeSet<Machine> {
         let failing = self.detector.present().filter(|(_, it)| cannot_read(it)).map(|(machine, _)| machine);
-        failing.filter(|machine| !self.is_gone(machine)).chain(self.absent()).cloned().collect()
+        failing.filter(|machine| !self.spec.is_gone(machine)).chain(self.absent()).cloned().collect()
     }
 
     /// The machines that have ever been of the run, are silent, and were not named as gone.
     pub(super) fn absent(&self) -> impl Iterator<Item = &Machine> {
         let named = [&self.run.placement, &self.spec.machines, &self.spec.others].into_iter().flatten();
-        let known = BTreeSet::from_iter(named.chain(self.departed()).chain(self.heard()));
+        let known =
+            BTreeSet::from_iter(named.chain(&self.run.returned).chain(self.departed()).chain(self.heard()));
         known.into_iter().filter(|machine| self.is_absent(machine))
     }
 
@@ -273,21 +274,8 @@ impl Coordinator {
     fn is_absent(&self, machine: &Machine) -> bool {
         match self.detector.last_heartbeat(machine) {
             Some(_) => self.detector.get(machine).is_none(),
-            None => !self.is_gone(machine),
+            None => !self.spec.is_gone(machine),
         }
-    }
-
-    /// Whether the user has named a machine as gone, and it has had no part in the run since.
-    fn is_gone(&self, machine: &Machine) -> bool {
-        let is_back = |first: Epoch| {
-            self.run.placement.contains(machine)
-                || self.commit_log.since(first).iter().any(|record| record.machines.contains(machine))
-        };
-        self.spec.gone.contains(machine) && !self.first_own().is_some_and(is_back)
-    }
-
-    pub(super) fn first_own(&self) -> Option<Epoch> {
-        self.own_generation()?.first_own
     }
 
     pub(super) fn own_generation(&self) -> Option<&Generation> {

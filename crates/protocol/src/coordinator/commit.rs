@@ -51,6 +51,7 @@ impl Coordinator {
                 (Some(previous), Some((sum, holders)))
                     if !has_gap && training.cadence.next_saved(previous.epoch) == epoch =>
                 {
+                    self.spec.note_returns(holders.iter().chain(&generation.placement));
                     let earlier = self.commit_log.since(0).iter().chain(&records);
                     let mut record = Record::after(earlier, training, sum, holders, facts);
                     self.spec.leave.iter().for_each(|it| it.hold_to_log(&mut record, previous, training));

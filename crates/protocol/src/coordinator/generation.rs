@@ -98,8 +98,7 @@ impl Coordinator {
             Some(_) => self.absent().cloned().collect(),
             None => self.departed().to_vec(),
         };
-        let first_own = self.first_own().or(start.as_ref().map(|start| start.known));
-        let (assignment, first_own) = (self.spec.id, first_own.filter(|_| !self.spec.gone.is_empty()));
+        let (assignment, first_own) = (self.spec.id, None);
         let (left, joined) = (self.run.left.clone(), self.joined());
         let earlier_failure = || self.own_generation()?.failure.clone();
         let failure = self.setbacks.fatal.clone().or_else(earlier_failure).filter(|_| start.is_none());

@@ -60,8 +60,7 @@ pub struct Generation {
     /// The machines that have been heard though the assignment does not name them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub joined: Vec<Machine>,
-    /// The first epoch that nodes set out to save under this assignment, if it names machines as gone. One that has had a
-    /// part in that epoch or a later one is back.
+    /// Only earlier releases set this. A compare-and-swap compares text, so it must be given back as it was read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_own: Option<Epoch>,
     /// Why the nodes were given up, so that the next coordinator does not start them again unasked.
@@ -242,6 +241,7 @@ impl Coordinator {
         if heartbeat.assignment != self.spec.id {
             return;
         }
+        self.spec.hear_of_returns(machine, &heartbeat);
         self.commit_log.adopt(heartbeat.records_from, &heartbeat.records);
         self.commit_log.extend(&self.recovered);
         self.run.saved = self.run.saved.max(heartbeat.saved);
@@ -313,6 +313,7 @@ impl Coordinator {
     pub fn decide(&mut self, now: Time) -> Option<(FencingToken, Request)> {
         self.now = now;
         self.detector.observe(now, &self.run.placement);
+        self.run.returned = self.spec.returned();
         self.run.knows_latest = self.run.knows_latest || self.has_witnesses();
         self.run.rival = self.rival();
         self.run.witnessed = self.run.witnessed.max(self.detector.witnessed(self.spec.copies));

@@ -10,9 +10,10 @@ import psutil
 import pytest
 
 import graphs
-from faults import Underway, status
+from faults import Underway, await_status, status
 from harness import grid, wait_until
 from sites import MANUAL, Site
+from test_passes import end
 
 
 def test_members_are_started_again_when_most_of_them_are_frozen(lab):
@@ -113,6 +114,76 @@ def test_machines_that_were_named_as_gone_need_not_be_named_again(lab):
     site.underway.save_more(30)
 
 
+def latest_on(site: Site, name: str) -> int:
+    return max((int(it.name) for it in site.lab.folder.glob(f"{name}/*/epochs/*")), default=0)
+
+
+def await_epochs_on(site: Site, name: str) -> None:
+    goal = wait_until("its first copy", lambda: latest_on(site, name)) + 50
+    wait_until("more epochs", lambda: latest_on(site, name) >= goal)
+
+
+def restart(site: Site, names: str, address: str) -> None:
+    site.agents |= {name: site.join(name, address) for name in names}
+    for agent in map(site.agents.get, names):
+        agent.wait_for("its port", lambda it=agent: "listens at" in it.log.read_text())
+
+
+def replace_with_notice(site: Site, old: str, new: str) -> None:
+    site.agents[old].terminate()
+    site.agents[old].finish()
+    await_epochs_on(site, new)
+
+
+def test_a_new_etcd_waits_for_a_machine_whose_companions_are_back_with_empty_disks(lab):
+    site = Site(lab, copies=3)
+    detach(site)
+    await_spares(site, "d", address := site.agent_address("c"))
+    replace_with_notice(site, "a", "d")
+    await_spares(site, "e", address)
+    replace_with_notice(site, "b", "e")
+    end(site.agents["c"])
+    for name in "de":
+        site.destroy(name)
+    latest = latest_on(site, "c")
+    restart(site, "a", address)
+    restart(site, "bde", site.agent_address("a"))
+
+    train = lab.start("train", site.underway.job, "--new-etcd")
+    wait_until("a verdict", lambda: train.poll() or any(lab.folder.glob("d/*/epochs/*")))
+    assert train.poll() == 2, "it goes on without c"
+    assert "add `--gone c`" in train.log.read_text()
+
+    restart(site, "c", site.agent_address("a"))
+    site.underway = Underway(lab, site.underway.job, "--new-etcd")
+    site.underway.wait_for("later epochs", lambda: site.run.latest_epoch() > latest)
+
+
+def test_machines_named_as_gone_are_missed_again_once_they_have_been_back(lab):
+    """No record names the spare, as when the others have left before it took over."""
+    site = Site(lab)
+    await_spares(site, "d", site.address)
+    site.underway.save_more(30)
+    detach(site)
+    end(site.agents["d"])
+    site.underway = Underway(lab, site.underway.job, "--new-etcd", "--gone", "d")
+    site.underway.save_more(30)
+    detach(site)
+    restart(site, "d", site.agent_address("a"))
+    goal = status(lab, site.run)["epoch"] + 30
+    wait_until(
+        "its records", lambda: f'"epoch":{goal},' in next(lab.folder.glob("d/*/ledger")).read_text()
+    )
+    await_status(lab, goal + 30, site.run)
+    end(*site.agents.values())
+
+    # With no etcd, no coordinator speaks for them.
+    for name in "abc":
+        shutil.rmtree(next(lab.folder.glob(f"{name}/*/etcd")))
+    restart(site, "abc", site.address)
+    assert "d cannot be reached" in lab.stratum("status", site.run, code=1).stderr
+
+
 def test_a_stopped_run_does_not_resume_beside_machines_that_may_be_training_it(lab):
     site = Site(lab)
     site.underway.interrupt()
@@ -132,12 +203,7 @@ def test_a_newcomer_takes_the_place_of_a_silent_machine_with_no_command(lab):
     detach(site)
     suspend(site, "c")
     await_spares(site, "d", site.agent_address("a"))
-
-    def latest() -> int:
-        return max((int(it.name) for it in lab.folder.glob("d/*/epochs/*")), default=0)
-
-    goal = wait_until("its first copy", latest) + 50
-    wait_until("more epochs", lambda: latest() >= goal)
+    await_epochs_on(site, "d")
 
 
 @pytest.mark.xfail(

@@ -175,6 +175,8 @@ class Machine:
         self.address: str | None = None
         self.trouble: str | None = None
         self.awaits_command = False
+        # The agent removes it once the run has got going from its latest epoch.
+        self.hold, self.was_held = self.folder / f"{request.run_id}.hold", False
         self.agent: subprocess.Popen[str] | None = None
         # The first is cleared by a dismissal, and the second by a drain.
         self.is_wanted, self.may_serve = threading.Event(), threading.Event()
@@ -190,7 +192,7 @@ class Machine:
         began = {"born": self.born, "is_reborn": self.is_reborn, "ip": self.ip}
         agent = {"version": self.request.version, "address": self.address, "trouble": self.trouble}
         rest = {"scratch": self.request.scratch, "awaits_command": self.awaits_command}
-        return began | agent | rest
+        return began | agent | rest | {"is_held": self.was_held and self.hold.exists()}
 
     def attend(self, command: str, submitter: str) -> dict[str, Any]:
         """The same. A new command gets an agent, even if the last one has dismissed it."""
@@ -237,14 +239,20 @@ class Machine:
     def _await_word(self) -> None:
         """Starts no agent while Ray has moved all machines and no command is there.
 
-        These hosts may have served the run before, and would train on from their old epochs.
+        These hosts may have served the run before, and would train on from their old epochs. A
+        command may end before it has told them better, so an agent that it starts is held.
         """
         request, seats = self.request, [f"host-of-{name}" for name in self.request.machines]
         hosts = (internal_kv._internal_kv_get(request.key(seat)) for seat in seats)
-        if self.is_reborn and not self.command and self.ip.encode() not in hosts:
-            while not (self.command or _oldest_agent(request, self.name)):
+        if self.is_reborn and self.ip.encode() not in hosts:
+            while not (has_guide := _has_free_agent(request, self.name)) and not self.command:
                 self.awaits_command = True
                 time.sleep(1)
+            if has_guide:
+                self.hold.unlink(missing_ok=True)
+            else:
+                _write_durably(self.hold, "")
+        self.was_held = self.hold.exists()
         self.awaits_command = False
         internal_kv._internal_kv_put(request.key(f"host-of-{self.name}"), self.ip.encode())
 
@@ -264,6 +272,7 @@ class Machine:
                 *("agent", "--exit-when-done", "--join", join, "--name", self.name),
                 *("--dir", str(folder), "--credentials", credentials, "--advertise", self.ip),
                 "--notice-on-stdin",
+                *(["--hold", str(self.hold)] if self.was_held else []),
                 *(["--ports", request.ports] if request.ports else []),
                 *(["--rack", self.rack] if self.rack else []),
             ]
@@ -461,11 +470,20 @@ def _answers(asked: dict[str, Any], seconds: float) -> dict[str, Any]:
     return answers
 
 
-def _oldest_agent(request: Request, newcomer: str) -> str | None:
-    """Whom a replacement joins, since the submitter may be gone or at another address by now."""
+def _other_agents(request: Request, newcomer: str) -> list[dict[str, Any]]:
     actors = _actors(request, MOST_ASKED)
     asked = {name: it.introduce.remote() for name, it in actors.items() if name != newcomer}
-    living = [it for it in _answers(asked, ANSWER_SECONDS).values() if it["address"]]
+    return [it for it in _answers(asked, ANSWER_SECONDS).values() if it["address"]]
+
+
+def _has_free_agent(request: Request, newcomer: str) -> bool:
+    """Whether one runs whose disk is not from an earlier stay."""
+    return any(not it.get("is_held") for it in _other_agents(request, newcomer))
+
+
+def _oldest_agent(request: Request, newcomer: str) -> str | None:
+    """Whom a replacement joins, since the submitter may be gone or at another address by now."""
+    living = _other_agents(request, newcomer)
     return min(living, key=lambda it: it["born"])["address"] if living else None
 
 

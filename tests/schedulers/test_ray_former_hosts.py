@@ -271,7 +271,6 @@ def test_a_detached_run_does_not_go_back_on_hosts_that_it_left_while_training(la
     assert int(re.findall(r"up to (\d+), from the run's folder", said)[-1]) >= latest
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="any command starts agents")
 def test_nor_once_a_command_has_only_called_on_them(lab, site, job):
     left, _, _ = move_away_and_back(lab, site, job)
     predict = lab.start("predict", job.run, "rows.npy", "--epoch", 0)

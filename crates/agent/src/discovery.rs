@@ -57,7 +57,8 @@ impl Discovery {
         if self.has_waited(now, HEARTBEAT) {
             let context = &self.context;
             let roster = lock(&context.roster).clone();
-            let others: Vec<_> = roster.contacts().values().filter(|&&it| it != context.contact).collect();
+            let others: Vec<_> =
+                roster.contacts().values().filter(|it| it.address != context.contact.address).collect();
             let agent = fastrand::choice(others).map(|contact| contact.address);
             let choices = [*lock(&context.submitter), Some(context.join_address), agent, agent];
             let address = fastrand::choice(choices).flatten().unwrap_or(context.join_address);

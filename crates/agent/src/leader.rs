@@ -85,9 +85,11 @@ impl CoordinatorProcess {
                 let is_new = |it: &Machine| {
                     may_join(cluster, it) && !spec.machines.contains(it) && !spec.others.contains(it)
                 };
-                let joined =
-                    Vec::from_iter(lock(&context.roster).contacts().keys().filter(|it| is_new(it)).cloned());
+                let roster = lock(&context.roster).clone();
+                let joined = Vec::from_iter(roster.contacts().keys().filter(|it| is_new(it)).cloned());
                 spec.others.extend(joined);
+                spec.newcomers =
+                    roster.contacts().keys().filter(|it| !roster.has_served(it)).cloned().collect();
                 process.tell(&Briefing { spec, leader: leader.clone(), credentials, bind: self.port.bind });
                 process.tell(&etcd);
                 let (assignment, leader) = (assignment.spec.id, leader.clone());

@@ -9,6 +9,7 @@ mod context;
 pub mod coordinator;
 mod counting;
 mod discovery;
+mod hold;
 #[cfg(test)]
 mod hung_fetches;
 mod leader;
@@ -39,13 +40,16 @@ use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, LATE, RECONNECT, SILENC
 use stratum_base::{Room, lock};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::etcd::{Leader, SUBMITTER};
-use stratum_cluster::net::{Follow, Message, Part, PortWatch, Received, Sender, Service, Started, Status};
+use stratum_cluster::net::{
+    Contact, Follow, Message, Part, PortWatch, Received, Sender, Service, Started, Status,
+};
 use stratum_cluster::process::{Keepalive, Output, background};
 use stratum_protocol::agent::{Departure, DiskEvent, Work};
 use stratum_protocol::{Agent, Epoch, Time};
 
 use self::context::AgentContext;
 use self::discovery::{Discovered, Discovery, lineage};
+use self::hold::Hold;
 use self::leader::CoordinatorProcess;
 use self::nodes::Nodes;
 use self::planner::{PlannerProcess, Proposal};
@@ -91,6 +95,7 @@ struct Loop {
     submitters: HashMap<SocketAddr, (Time, Follow)>,
     /// See [`Status::reported`].
     reported: Option<Epoch>,
+    hold: Hold,
     discovery: Discovery,
     witness: Witness,
     run_log: RunLog,
@@ -114,6 +119,7 @@ impl Loop {
                     if self.leader.as_ref().is_some_and(|it| it.coordinator.address == from.contact.address) {
                         self.agent.obey(now, directive);
                         self.file_returns();
+                        self.hold.lift(self.agent.run());
                     }
                 }
                 Message::Follow(follow) => {
@@ -126,6 +132,9 @@ impl Loop {
                         self.agent.on_checked(follow.checked);
                         self.reported = self.reported.max(follow.reported);
                         self.context.note_submitter(from.contact.address);
+                    }
+                    if self.hold.hear(&follow, self.agent.assignment()) {
+                        self.context.assignment().inspect(|it| self.join_etcd(it));
                     }
                     self.witness.on_command(now, follow.has_log && !follow.is_unheard);
                     self.submitters.insert(from.contact.address, (now, follow));
@@ -189,12 +198,18 @@ impl Loop {
     fn follow(&mut self, now: Time, assignment: Arc<Assignment>) {
         if assignment.spec.id > self.agent.assignment() {
             self.agent.follow(now, assignment.spec.clone());
-            // A command may be for anything. So what an earlier one has left gets no etcd, and hence no coordinator.
-            if self.context.options.command.is_none_or(|it| it == assignment.spec.issued().id.tiebreak()) {
-                self.context.etcd.follow(&assignment);
-            }
+            self.join_etcd(&assignment);
             *lock(&self.context.assignment) = Some(assignment);
             self.context.save_assignment();
+        }
+    }
+
+    fn join_etcd(&self, assignment: &Assignment) {
+        // A command may be for anything. So what an earlier one has left gets no etcd, and hence no coordinator.
+        let is_ours =
+            self.context.options.command.is_none_or(|it| it == assignment.spec.issued().id.tiebreak());
+        if is_ours && !self.hold.forbids(assignment.spec.goal) {
+            self.context.etcd.follow(assignment);
         }
     }
 
@@ -371,8 +386,12 @@ impl Loop {
         self.renewed = (state.renewals, Some(now));
         self.agent.on_lease_renewed(now);
         let agents = || state.registrations.iter().filter(|(name, _)| name.as_str() != SUBMITTER);
+        // Until a coordinator knows the latest epoch, it gives an empty disk nothing.
+        let has_served = self.agent.run().is_some_and(|run| run.knows_latest) && !state.is_unled;
         context.update_roster(|roster| {
-            agents().fold(false, |news, (name, it)| roster.meet(name, it.contact) | news)
+            agents().fold(false, |news, (name, it)| {
+                roster.meet(name, Contact { has_served, ..it.contact }) | news
+            })
         });
         let newer = agents().filter(|(_, it)| it.assignment > self.agent.assignment());
         newer.map(|(_, it)| it.contact.address).next()

@@ -27,6 +27,7 @@ use stratum_wire::{Credentials, Listener};
 
 use crate::context::{AgentContext, NAME_FILE, ROSTER_FILE, SUBMITTER_FILE};
 use crate::discovery::Discovery;
+use crate::hold::Hold;
 use crate::leader::CoordinatorProcess;
 use crate::nodes::Nodes;
 use crate::notice::{Ending, SIGNALLED, read_spans};
@@ -46,6 +47,8 @@ pub struct Options {
     pub mirror: Option<PathBuf>,
     /// The tiebreak in the ids of the one command that the agent works for, as under Slurm. Left out: it works for any.
     pub command: Option<u32>,
+    /// A file by which the launcher says that the disk may be from an earlier stay. See `hold.rs`.
+    pub hold: Option<PathBuf>,
     /// Left out: the name that the folder was last used under, or else the host's.
     pub name: Option<String>,
     /// The rack that the machine stands in.
@@ -142,6 +145,7 @@ impl Loop {
             renewed: (0, None),
             submitters: Default::default(),
             reported: None,
+            hold: Hold::new(context.options.hold.clone()),
             discovery: Discovery::new(context.clone(), input.clone()),
             witness: Default::default(),
             run_log: Default::default(),

@@ -444,6 +444,7 @@ impl Assignment {
             slots,
             machines,
             others,
+            newcomers: Vec::new(),
             gone: Vec::new(),
             returned: None,
             leave: None,

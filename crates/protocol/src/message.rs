@@ -121,6 +121,11 @@ pub struct Stored {
 }
 
 impl Stored {
+    /// Whether it has been read, and has no record.
+    pub fn is_empty(&self) -> bool {
+        self.known == 0 && !self.is_partial
+    }
+
     /// The epochs of which it has a copy of any kind.
     pub fn epochs(&self) -> impl Iterator<Item = Epoch> {
         self.copies.iter().chain(&self.damaged).chain(&self.unreadable).copied()

@@ -606,7 +606,9 @@ impl Monitor {
             && now >= self.born + patience
         {
             let silent = self.spec.silent(self.detector.known(), |it| self.detector.get(it).is_some());
-            let gone = if silent.len() >= self.fewest_slots() { silent } else { Vec::new() };
+            let emptied =
+                self.detector.present().filter(|(machine, it)| self.spec.is_emptied(machine, it)).count();
+            let gone = if silent.len() + emptied >= self.fewest_slots() { silent } else { Vec::new() };
             return Some(if self.spec.site_etcd { Remedy::RestoreEtcd } else { Remedy::NewEtcd { gone } });
         }
         // Nothing tells machines that are lost from those that go on beyond a cut, so the very first report says so.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
 use stratum_base::{Cadence, NodeId, Room, ThirdHolders};
 
-use crate::{CommitLog, Leeway, Phase, Record, RunState};
+use crate::{CommitLog, Heartbeat, Leeway, Phase, Record, RunState};
 
 /// An epoch's number. Epoch 0 is the initial weights.
 pub type Epoch = u64;
@@ -210,6 +210,9 @@ pub struct RunSpec {
     pub origin: Option<Box<RunSpec>>,
     /// Machines without a slot that are known to the run, and so may hold copies.
     pub others: Vec<Machine>,
+    /// Those of its machines and others that have yet to take part, as far as the coordinator's own machine knows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub newcomers: Vec<Machine>,
     /// Machines that the user has named as gone for good, whether or not each [still is](Self::is_gone).
     #[serde(default)]
     pub gone: Vec<Machine>,
@@ -305,6 +308,15 @@ impl RunSpec {
     /// Whether so many machines could save epochs by themselves. A commit needs one in every slot.
     pub fn could_run_on(&self, machines: usize) -> bool {
         machines >= self.least_machines()
+    }
+
+    /// Whether `machine` has been part of the run, and by its `heartbeat` is back with an empty disk.
+    ///
+    /// It may have helped a silent machine to save epochs, of which only that one now knows.
+    pub fn is_emptied(&self, machine: &Machine, heartbeat: &Heartbeat) -> bool {
+        heartbeat.stored.is_empty()
+            && (self.machines.contains(machine) || self.others.contains(machine))
+            && !self.newcomers.contains(machine)
     }
 
     /// Whether `epoch` is to outlive both of its two copies, given a third machine. It `is_older` unless it is the latest or a best.

@@ -94,6 +94,7 @@ impl Session<'_> {
     }
 
     /// Likewise, but fails at once if those that do not answer, and were never named as gone, could go on with that.
+    /// So it does if they could have, with the machines that are back with empty disks. Only they would know how far.
     pub fn rule_out_a_split(&mut self, old: &Assignment, run: Option<&RunState>) -> Result<()> {
         self.statuses.keys().try_for_each(|machine| self.learn_roster_from(machine))?;
         self.leave_etcd(old, run);
@@ -102,14 +103,37 @@ impl Session<'_> {
                 |it: &Machine| session.statuses.contains_key(it) || session.losses.gone.contains(it);
             Vec::from_iter(session.split.rivals.iter().filter(|it| !is_known(it)).cloned())
         };
-        let are_too_few = |session: &Self| unaccounted(session).len() < old.spec.fewest_slots(run);
+        let roster = self.roster();
+        let emptied = |session: &Self| {
+            let empty = session.statuses.iter().filter(|(_, it)| it.heartbeat.stored.is_empty());
+            Vec::from_iter(empty.map(|(name, _)| name.clone()).filter(|it| roster.has_served(it)))
+        };
+        let are_too_few = |session: &Self| match unaccounted(session).len() {
+            0 => true,
+            silent => silent + emptied(session).len() < old.spec.fewest_slots(run),
+        };
         self.linger(STALL_DEADLINE, are_too_few)?;
         if !are_too_few(self) {
             let silent = unaccounted(self);
+            let (danger, advice) = match silent.len() >= old.spec.fewest_slots(run) {
+                true => (
+                    format!(
+                        "{} do not answer, and are enough to be training this run beyond a cut",
+                        listed(&silent)
+                    ),
+                    "Mend the network, or make sure that their agents are not running and add",
+                ),
+                false => (
+                    format!(
+                        "later epochs may have been saved on {}, which cannot be reached, with {}, now back with nothing",
+                        listed(&silent),
+                        listed(emptied(self))
+                    ),
+                    "Bring the silent machines back. Only if they are gone for good, add",
+                ),
+            };
             bad_input!(
-                "{} do not answer, and are enough to be training this run beyond a cut, so no new etcd is founded. \
-                 Mend the network, or make sure that their agents are not running and add `--gone {}`",
-                listed(&silent),
+                "{danger}, so no new etcd is founded. {advice} `--gone {}`",
                 Vec::from_iter(self.losses.gone.iter().chain(&silent).map(Machine::as_str)).join(",")
             );
         }

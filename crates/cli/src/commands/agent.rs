@@ -36,6 +36,9 @@ pub struct Args {
     /// Carry out only the assignments of the command that has this number.
     #[arg(long, hide = true)]
     command: Option<u32>,
+    /// While this file is there, train only once a `stratum train` has said how far the run has got.
+    #[arg(long, hide = true)]
+    hold: Option<PathBuf>,
     /// Have the Slurm job queued again once this host, which runs its script, is lost.
     #[arg(long, hide = true, requires = "watch_every")]
     batch_host: Option<String>,
@@ -94,6 +97,7 @@ pub fn run(args: Args) -> Result<()> {
         dir,
         mirror,
         command: args.command,
+        hold: args.hold,
         name,
         rack: rack.or_else(stratum_cluster::slurm::rack),
         advertise,

@@ -19,12 +19,15 @@ pub struct Contact {
     /// An agent's rack, if it was told.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rack: Option<Rack>,
+    /// In a roster: whether this or an earlier agent of its machine has been seen in the run while epochs could be saved.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_served: bool,
 }
 
 impl Contact {
     /// The contact of a process that starts now.
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, started: unix_time().as_micros() as u64, rack: None }
+        Self { address, started: unix_time().as_micros() as u64, rack: None, has_served: false }
     }
 }
 
@@ -38,6 +41,11 @@ impl Roster {
         &self.0
     }
 
+    /// See [`Contact::has_served`]. That alone tells a machine whose disk was emptied from a new one.
+    pub fn has_served(&self, machine: &Machine) -> bool {
+        self.0.get(machine).is_some_and(|it| it.has_served)
+    }
+
     /// Those that are `leased` in etcd, or all if that has never answered. A call to one that is gone waits for long.
     pub fn worth_calling(&self, leased: &BTreeSet<Machine>) -> impl Iterator<Item = &Machine> {
         self.0.keys().filter(|name| leased.is_empty() || leased.contains(name))
@@ -45,6 +53,7 @@ impl Roster {
 
     /// An agent has given its own contact, which beats any other. Returns whether that is news.
     pub fn meet(&mut self, machine: &Machine, contact: Contact) -> bool {
+        let contact = Contact { has_served: contact.has_served || self.has_served(machine), ..contact };
         self.0.insert(machine.clone(), contact) != Some(contact)
     }
 
@@ -52,9 +61,9 @@ impl Roster {
     pub fn merge<'a>(&mut self, contacts: impl IntoIterator<Item = (&'a Machine, &'a Contact)>) -> bool {
         let mut news = false;
         for (machine, &contact) in contacts {
-            if self.0.get(machine).is_none_or(|known| known.started < contact.started) {
-                news |= self.meet(machine, contact);
-            }
+            let later =
+                self.0.get(machine).filter(|known| known.started >= contact.started).unwrap_or(&contact);
+            news |= self.meet(machine, Contact { has_served: contact.has_served, ..*later });
         }
         news
     }

@@ -119,12 +119,14 @@ impl Coordinator {
     /// Too few processes have lived through the last save, and any disk may be old, etcd's too. Old disks agree with each other
     /// however many they are, so every machine is waited for. Only the run's log shows that none which is missing has
     /// an announced epoch. With that, and after as long as before a replacement, half are enough if the rest could not
-    /// have saved by themselves. One with an empty disk has no vote.
+    /// have saved by themselves. One that is back with an empty disk has no vote, and counts with the rest.
     fn read_enough_disks(&mut self) -> Option<()> {
         let mut unread = self.unread(|it| it.stored.is_partial);
         unread.retain(|machine| !self.departed().contains(machine));
         let voters = self.detector.present().filter(|(_, it)| it.stored.known > 0 && !it.stored.is_partial);
-        let are_most = voters.count() >= unread.len() && !self.could_save(unread.len());
+        let emptied =
+            self.detector.present().filter(|(machine, it)| self.spec.is_emptied(machine, it)).count();
+        let are_most = voters.count() >= unread.len() && !self.could_save(unread.len() + emptied);
         let has_waited = self.now >= self.born + self.spec.replace_after.unwrap_or(REPLACE_AFTER);
         let has_log = self.has_log();
         if unread.is_empty() || (has_log && are_most && has_waited) {
@@ -369,15 +371,16 @@ fn empty_spares_outvote_witnesses_unless_those_are_several_and_etcd_bears_them_o
     assert_eq!([is_believed("a b", 5), is_believed("a b", 4), is_believed("a", 5)], [true, false, false]);
 }
 
-/// A known issue. With the silent machine they were enough to save, and nothing tells them from new ones.
+/// With the silent machine they were enough to save.
 #[test]
-#[should_panic(expected = "it goes on without c")]
 fn a_silent_machine_is_waited_for_if_its_companions_have_come_back_empty() {
-    let goes_on = |emptied: &[&str]| {
+    let goes_on = |emptied: &[&str], newcomers: &[&str]| {
         let names = |names: &str| Vec::from_iter(names.split(' ').map(Machine::from));
         let (machines, others, goal) = (names("a b c"), names("d e"), Goal::Train(Default::default()));
         let slots = vec![Vec::new(); 3];
-        let spec = crate::RunSpec { goal, slots, machines, others, copies: 2, ..Default::default() };
+        let newcomers = newcomers.iter().map(|&it| it.into()).collect();
+        let spec =
+            crate::RunSpec { goal, slots, machines, others, newcomers, copies: 2, ..Default::default() };
         let mut coordinator = Coordinator::new(crate::Time::ZERO, "a".into(), 1, spec);
         coordinator.now = REPLACE_AFTER;
         let stored = crate::Stored { known: 5, ..Default::default() };
@@ -386,6 +389,7 @@ fn a_silent_machine_is_waited_for_if_its_companions_have_come_back_empty() {
         emptied.iter().for_each(|&it| coordinator.hear(REPLACE_AFTER, &it.into(), Heartbeat::default()));
         coordinator.read_enough_disks().is_some()
     };
-    assert!(!goes_on(&[]), "three silent machines are waited for");
-    assert!(!goes_on(&["d", "e"]), "it goes on without c");
+    assert!(!goes_on(&[], &[]), "three silent machines are waited for");
+    assert!(!goes_on(&["d", "e"], &[]), "it goes on without c");
+    assert!(goes_on(&["d", "e"], &["d", "e"]), "new machines have saved nothing");
 }

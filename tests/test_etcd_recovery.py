@@ -13,6 +13,7 @@ import graphs
 from faults import Underway, await_status, status
 from harness import grid, wait_until
 from sites import MANUAL, Site
+from test_hindered_nodes import drop_calls_to, needs_nftables
 from test_passes import end
 
 
@@ -23,6 +24,26 @@ def test_members_are_started_again_when_most_of_them_are_frozen(lab):
         os.kill(pid, signal.SIGSTOP)
     site.underway.await_recovery(before)
     site.underway.conclude()
+
+
+def test_members_call_each_other_past_a_web_proxy(isolated):
+    """Go uses no proxy for loopback, so the machines have another address."""
+    isolated.environment |= dict.fromkeys(["https_proxy", "HTTPS_PROXY"], "http://127.0.0.1:9")
+    isolated.environment |= dict.fromkeys(["no_proxy", "NO_PROXY"], "")
+    isolated.run("ip", "address", "add", "10.9.0.1/32", "dev", "lo")
+    Site(isolated, listen="10.9.0.1:0").underway.conclude()
+
+
+@needs_nftables
+def test_no_new_etcd_is_advised_while_a_firewall_parts_its_living_members(isolated):
+    site = Site(lab := isolated)
+    words = [it for pid in site.underway.pids("etcd") for it in psutil.Process(pid).cmdline()]
+    drop_calls_to(lab, [it for it in words if it.startswith("--listen-peer-urls")])
+    stall = site.await_need("etcd has no quorum")
+    assert stall["remedies"] == [{"kind": "connect_etcd", "machines": ["a", "b", "c"]}]
+    lab.run("nft", "delete table inet cut")
+    site.underway.save_more(20)
+    assert not any("--new-etcd" in it["reason"] for it in site.run.events("stalled"))
 
 
 def test_status_waits_for_the_election_that_a_newcomer_waits_for(lab):

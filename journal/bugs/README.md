@@ -242,7 +242,7 @@ Those that are still open are also in the [known issues](../../README.md#known-i
 
 ## Found at f70ca5ab, or while those were mended
 
-- [`--new-etcd` goes back past a silent machine whose companions came back empty (open)](new-etcd-beside-emptied-machines.md)
+- [`--new-etcd` went back past a silent machine whose companions came back empty](new-etcd-beside-emptied-machines.md)
 - [A Ctrl-C that no machine heard passed for a stop](unheard-ctrl-c.md)
 - [A Slurm job that came back to its earlier hosts never started](slurm-returning-host-fills-its-disk.md)
 - [A Slurm job with spares stalled for good once it had lost too many hosts](slurm-job-runs-out-of-hosts.md)
@@ -473,6 +473,7 @@ Those that are still open are also in the [known issues](../../README.md#known-i
 - [Sound modules were refused](sound-modules-refused.md)
 - [Spare tiles were given up after ten tries](spare-tiles-given-up.md)
 - [`status` went back after machines that were once named as gone had trained on](gone-machines-that-came-back.md)
+- [With `https_proxy` set, no run on several machines saved anything](proxy-parts-etcd.md)
 - [Tests rested on how fast a busy host measured](tests-rested-on-measured-speeds.md)
 - [The agents of a Slurm prediction trained the run on](slurm-pass-trains-on.md)
 - [The areas of links depended on the vertices' order, and on `eval_negatives`](link-areas-follow-vertex-order.md)

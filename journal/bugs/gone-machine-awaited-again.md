@@ -6,7 +6,7 @@
 
 **Cause.** The collection from the machines left out only those that this command's own `--gone` named.
 
-**Fix.** It also leaves out those that the run remembers as gone, unless [they hold the latest epoch](gone-machines-that-came-back.md) (`crates/submit/src/give_back.rs`).
+**Fix.** It also leaves out those that the run remembers as gone, unless [they have been back](gone-machines-that-came-back.md) (`crates/submit/src/give_back.rs`).
 
 **Cost.** None.
 

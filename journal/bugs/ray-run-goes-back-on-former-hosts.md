@@ -10,10 +10,13 @@ With `train` attached the run rightly waited, but `--join` still gave an older e
 **Fix.** Ray's head notes each machine's host. If Ray has moved a machine off all of those and no other agent runs, its own waits for a command (`python/stratum/_ray.py`). A reader with no list doubts whenever no machine is a witness (`crates/archive/src/lib.rs`).
 Removing the old assignment from such a disk was considered, and not done: it also tells whose epochs the disk has.
 
-**What is left.** The testing of this fix found that any command starts the agents, before it has told them anything. One that then ends, as a `predict --epoch` or an interrupted `train` does, leaves them to go back as before.
-Mending that takes an agent that holds its assignment without following it, which was not tried. `test_nor_once_a_command_has_only_called_on_them` is an expected failure.
+**And again.** Any command started the agents, before it had told them anything. One that then ended, as a `predict --epoch` or an interrupted `train` does, left them to go back as before.
+Now the actor of such a machine leaves a file beside the store. While that is there, the agent answers commands, but takes no part in etcd to train until one with the run's log follows its assignment (`crates/agent/src/hold.rs`).
+The file stays until the nodes run, since the command's word is only in memory. A held agent is no sign to other actors that the run lives. `test_nor_once_a_command_has_only_called_on_them` is the test.
 
-Once a command stays, the machines are held to the log, and former hosts are searched if the log or etcd shows the need. If Ray has moved the machines one at a time while the run was detached, the log may be as old as the disks, and they then go on from there.
+Holding every machine that Ray has moved was rejected: two machines that swap hosts in a blackout would then need a command.
+
+**What is left.** Once a command stays, the machines are held to the log, and former hosts are searched if the log or etcd shows the need. If Ray has moved the machines one at a time while the run was detached, the log may be as old as the disks, and they then go on from there.
 That is from reading the code. It is the known limit of old disks while all that know better are away.
 
 **Cost.** After a blackout that moves every machine, the agents start a minute or two later unless `train` is attached. They needed a command for a new etcd in any case, except with a site's own. Under Ray, `--join` gives no latest epoch between a blackout and the first coordinator.

@@ -606,6 +606,13 @@ impl Monitor {
             && now >= self.born + patience
         {
             let silent = self.spec.silent(self.detector.known(), |it| self.detector.get(it).is_some());
+            let members = self.detector.present().filter(|(_, it)| it.etcd_member == Some(true));
+            let members = Vec::from_iter(members.map(|(machine, _)| machine.clone()));
+            // Three are most of the largest etcd. With two machines, the submitter is the third member.
+            let are_most = members.len() >= self.detector.present().count().clamp(2, 3);
+            if are_most && silent.iter().all(|it| self.spec.is_gone(it)) {
+                return Some(Remedy::ConnectEtcd { machines: members });
+            }
             let emptied =
                 self.detector.present().filter(|(machine, it)| self.spec.is_emptied(machine, it)).count();
             let gone = if silent.len() + emptied >= self.fewest_slots() { silent } else { Vec::new() };

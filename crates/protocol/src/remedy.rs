@@ -14,6 +14,11 @@ pub enum Remedy {
     Retry,
     /// Bring the site's own etcd back.
     RestoreEtcd,
+    /// Let the members of the bundled etcd reach each other.
+    ConnectEtcd {
+        /// The machines on which they run.
+        machines: Vec<Machine>,
+    },
     /// `stratum train --new-etcd`.
     NewEtcd {
         /// The machines that must be named as gone, since they are enough to be training.
@@ -61,6 +66,12 @@ impl fmt::Display for Remedy {
         match self {
             Self::Retry => write!(f, "A bad machine can cause that, so the epoch is tried once more"),
             Self::RestoreEtcd => write!(f, "etcd has no quorum. The run goes on when it is back, even empty"),
+            Self::ConnectEtcd { machines } => write!(
+                f,
+                "etcd has no quorum, though every machine answers and its members run on {}. Let those machines reach \
+                 each other on all of the run's ports, and the run goes on by itself",
+                listed(machines)
+            ),
             Self::NewEtcd { gone } => {
                 write!(
                     f,

@@ -5,6 +5,7 @@
 //! its disk only when most members' hosts are there and none has a quorum, as after a blackout. One to which
 //! etcd had shrunk is a quorum by itself, so it first gives any machines that have joined since the time to call.
 
+use std::ffi::OsStr;
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf, absolute};
@@ -321,9 +322,10 @@ impl Runner<'_> {
         let identity =
             me.credentials.certify(&[peers.address.ip().to_string()], &absolute(me.dir.join("tls"))?)?;
         let mut command = Command::new(absolute(binary()?)?);
-        command
-            .env_clear()
-            .envs(std::env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"ETCD_")));
+        // Members call each other directly. Go would send those calls to a site's web proxy.
+        let is_for_others = |name: &[u8]| name.starts_with(b"ETCD_") || name.ends_with(b"_PROXY");
+        let is_passed_on = |name: &OsStr| !is_for_others(name.to_ascii_uppercase().as_encoded_bytes());
+        command.env_clear().envs(std::env::vars_os().filter(|(name, _)| is_passed_on(name)));
         command.current_dir(&me.dir).envs(GO_SETTINGS).args(FLAGS.split_whitespace());
         command.env("STRATUM_KNOCK", stratum_wire::etcd_knock::key(&me.credentials));
         let own = format!("{}={}", self.name(), url(peers.address));

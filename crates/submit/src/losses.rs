@@ -97,13 +97,17 @@ impl Session<'_> {
 
     /// Takes in the returns that a machine's `heartbeat` shows, and tells whether any is news.
     pub fn hear_of_returns(&mut self, machine: &Machine, heartbeat: &Heartbeat) -> bool {
-        // What the user has just typed is newer than any machine's word of others.
-        let id = if self.given_up.is_empty() { self.losses.filed } else { AssignmentId(u64::MAX) };
-        let mut named = RunSpec { id, ..RunSpec::default() };
-        named.name_as_gone(std::mem::take(&mut self.losses.gone));
-        named.hear_of_returns(machine, heartbeat);
-        self.losses.gone = named.still_gone();
-        self.losses.gone.len() < named.gone.len()
+        let Losses { gone, filed, .. } = &mut self.losses;
+        let is_back = |name: &Machine| {
+            // What the user has just typed is newer than any word of an earlier return.
+            let is_typed = self.given_up.iter().any(|it| it == name.as_str());
+            let id = if is_typed { AssignmentId(u64::MAX) } else { *filed };
+            let mut named = RunSpec { id, gone: vec![name.clone()], ..RunSpec::default() };
+            named.hear_of_returns(machine, heartbeat);
+            !named.is_gone(name)
+        };
+        let told_of = heartbeat.returned.iter().chain([machine]);
+        told_of.filter(|it| is_back(it)).fold(false, |is_news, it| gone.remove(it) | is_news)
     }
 
     /// Whether the leave still holds. Assignments carry it on for good, but it is spent once the run has got further.

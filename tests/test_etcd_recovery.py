@@ -14,7 +14,7 @@ from faults import Underway, await_status, status
 from harness import grid, wait_until
 from sites import MANUAL, Site
 from test_hindered_nodes import drop_calls_to, needs_nftables
-from test_passes import end
+from test_passes import end, job_by_hand, join
 
 
 def test_members_are_started_again_when_most_of_them_are_frozen(lab):
@@ -30,8 +30,9 @@ def test_members_call_each_other_past_a_web_proxy(isolated):
     """Go uses no proxy for loopback, so the machines have another address."""
     isolated.environment |= dict.fromkeys(["https_proxy", "HTTPS_PROXY"], "http://127.0.0.1:9")
     isolated.environment |= dict.fromkeys(["no_proxy", "NO_PROXY"], "")
-    isolated.run("ip", "address", "add", "10.9.0.1/32", "dev", "lo")
-    Site(isolated, listen="10.9.0.1:0").underway.conclude()
+    train = isolated.start("train", job := job_by_hand(isolated, 3))
+    join(isolated, job, train, "abc", "--advertise", "10.0.0.1")
+    train.finish()
 
 
 @needs_nftables

@@ -82,7 +82,7 @@ impl<'a> Workspace<'a> {
             let attempt = Attempt::lead(
                 stores(options, folders),
                 identity.clone(),
-                Limits::of(options).task_bytes,
+                Limits::task_sizes(options),
                 has_lock,
             )?;
             let mut workspace = Self {
@@ -138,7 +138,7 @@ impl<'a> Workspace<'a> {
             0,
             1,
         )?;
-        self.check_created()?;
+        self.pool.install(|| self.check_created())?;
         let (created, uploads) = (std::mem::take(&mut *lock(&self.created)), lock(&self.uploads));
         let complete = || uploads.iter().try_for_each(|it| it.complete(&*self.attempt.home));
         let Some(bucket) = self.options.bucket else {
@@ -177,10 +177,8 @@ impl<'a> Workspace<'a> {
     /// Removes the tasks' results, and those of other imports if the place `is_its_own`.
     fn discard(&self, is_its_own: bool) {
         let own = FolderStore::new(&self.scratch, Sharing::Alone);
-        self.attempt
-            .give_up(is_its_own)
-            .and_then(|()| own.remove(TASKS_FOLDER))
-            .unwrap_or_else(warn_of_leftovers);
+        let remove = || self.attempt.give_up(is_its_own).and_then(|()| own.remove(TASKS_FOLDER));
+        self.pool.install(remove).unwrap_or_else(warn_of_leftovers);
     }
 }
 
@@ -225,6 +223,7 @@ fn identity(options: &Options, source: &SourceState) -> Result<String> {
         scratch,
         sharing,
         threads: _,
+        workers: _,
         replace: _,
         bucket: _,
         progress: _,
@@ -234,7 +233,8 @@ fn identity(options: &Options, source: &SourceState) -> Result<String> {
     let meaning =
         (normalize_features, keep_order, undirected, directed, disjoint_train_ratio, ogb_split, task);
     let build = names::digest(&File::open("/proc/self/exe")?)?;
-    let all = format!("{:?}", (build, source, meaning, memory_bytes, is_memory_a_cap, alone));
+    // Without a cap, memory differs from host to host and from one start to the next. The plan says how tasks are cut.
+    let all = format!("{:?}", (build, source, meaning, is_memory_a_cap.then_some(memory_bytes), alone));
     Ok(format!("{:x}", Sha256::digest(all)))
 }
 

@@ -15,6 +15,7 @@ from harness import grid, wait_until
 from sites import MANUAL, Site
 from test_hindered_nodes import drop_calls_to, needs_nftables
 from test_passes import end, job_by_hand, join
+from test_unknown_newcomers import await_copies, newest_copy
 
 
 def test_members_are_started_again_when_most_of_them_are_frozen(lab):
@@ -136,15 +137,6 @@ def test_machines_that_were_named_as_gone_need_not_be_named_again(lab):
     site.underway.save_more(30)
 
 
-def latest_on(site: Site, name: str) -> int:
-    return max((int(it.name) for it in site.lab.folder.glob(f"{name}/*/epochs/*")), default=0)
-
-
-def await_epochs_on(site: Site, name: str) -> None:
-    goal = wait_until("its first copy", lambda: latest_on(site, name)) + 50
-    wait_until("more epochs", lambda: latest_on(site, name) >= goal)
-
-
 def restart(site: Site, names: str, address: str) -> None:
     site.agents |= {name: site.join(name, address) for name in names}
     for agent in map(site.agents.get, names):
@@ -154,7 +146,7 @@ def restart(site: Site, names: str, address: str) -> None:
 def replace_with_notice(site: Site, old: str, new: str) -> None:
     site.agents[old].terminate()
     site.agents[old].finish()
-    await_epochs_on(site, new)
+    await_copies(site, new, 50)
 
 
 def test_a_new_etcd_waits_for_a_machine_whose_companions_are_back_with_empty_disks(lab):
@@ -167,7 +159,7 @@ def test_a_new_etcd_waits_for_a_machine_whose_companions_are_back_with_empty_dis
     end(site.agents["c"])
     for name in "de":
         site.destroy(name)
-    latest = latest_on(site, "c")
+    latest = newest_copy(site, "c")
     restart(site, "a", address)
     restart(site, "bde", site.agent_address("a"))
 
@@ -225,7 +217,7 @@ def test_a_newcomer_takes_the_place_of_a_silent_machine_with_no_command(lab):
     detach(site)
     suspend(site, "c")
     await_spares(site, "d", site.agent_address("a"))
-    await_epochs_on(site, "d")
+    await_copies(site, "d", 50)
 
 
 @pytest.mark.xfail(

@@ -15,8 +15,8 @@ def newest_copy(site: Site, name: str) -> int:
     return max((int(it.name) for it in site.lab.folder.glob(f"{name}/*/epochs/*")), default=0)
 
 
-def await_copies(site: Site, name: str) -> None:
-    goal = wait_until("its first copy", lambda: newest_copy(site, name)) + 20
+def await_copies(site: Site, name: str, more: int = 20) -> None:
+    goal = wait_until("its first copy", lambda: newest_copy(site, name)) + more
     wait_until("more epochs", lambda: newest_copy(site, name) >= goal)
 
 

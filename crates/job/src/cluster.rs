@@ -220,6 +220,15 @@ pub enum Stash {
     Recompute,
     /// Writes them to disk, and reads them back.
     Spill,
+    /// Leaves them in the memory of the stage before, which is idle meanwhile. It needs staleness 0.
+    Park,
+}
+
+impl Stash {
+    /// What a stage does if this is pinned. The first has nowhere to park.
+    pub fn in_stage(self, stage: usize) -> Self {
+        if (self, stage) == (Self::Park, 0) { Self::Keep } else { self }
+    }
 }
 
 impl PlanSpec {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Job, KeepEpochs, LrSchedule, OptimizerKind, OptimizerSpec, WeightDecay};
+use crate::{Job, KeepEpochs, LrSchedule, OptimizerKind, OptimizerSpec, Stash, WeightDecay};
 
 // Far beyond any real job. They keep a slip of the finger from overflowing a count or filling the memory.
 const MOST_LAYERS: u64 = 10_000;
@@ -275,6 +275,11 @@ impl Job {
         at_least_one("plan.partitions", self.plan.partitions)?;
         at_least_one("plan.stages", self.plan.stages)?;
         at_least_one("plan.threads", self.plan.threads)?;
+        require(
+            self.plan.stash != Some(Stash::Park) || self.training.staleness == 0,
+            "plan.stash",
+            "can be \"park\" only with staleness 0, where stages take turns; remove one of the two",
+        )?;
         let (partitions, stages) = (self.plan.partitions.unwrap_or(1), self.plan.stages.unwrap_or(1));
         // A custom model's depth is in its graph's file, so the planner checks that.
         let layers = self.model.num_layers + 2;

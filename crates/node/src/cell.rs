@@ -21,6 +21,7 @@ use crate::exchange::Scales;
 use crate::fetch::{Fetcher, Peers};
 use crate::generation::{Generation, NoDataset};
 use crate::mesh::Mesh;
+use crate::parking::Parking;
 use crate::part::Part;
 use crate::pool::Pool;
 use crate::references::References;
@@ -69,6 +70,7 @@ pub(crate) struct Memory {
     /// In the last stage, if the job predicts links.
     pub decoder: Option<Decoder>,
     pub sorter: Sorter,
+    pub parking: Parking,
 }
 
 /// This process's limit on its address space.
@@ -94,6 +96,9 @@ impl Cell {
         let tape = Tape::for_job(model, training, dataset.meta().labels);
         let program = Program::compile(model, &tape, layers.clone(), &plan.stash);
         drop(tape);
+        let parked = program.parked();
+        let may_park = parked == plan.parked_by(stage) && (parked.is_empty() || training.staleness == 0);
+        ensure!(may_park, "the plan parks other stashes than stage {} can", stage.0);
         let held = MirrorWidths::of(dataset.meta(), &program);
         // A cached copy may be of an earlier import, which knew less of the same graph.
         let meta = &setup.meta.clone();
@@ -128,6 +133,7 @@ impl Cell {
             fetcher: Fetcher::new(layout.fetching.rows, layout.fetching.words)?,
             decoder: demand.links().map(|links| Decoder::new(links, &part, threads)).transpose()?,
             sorter: Sorter::new(demand.curves(), demand.counts.tiles, plan.partitions())?,
+            parking: Parking::new(&layout, program.forward.parks.len())?,
         };
         let optimizer = Optimizer::new(&setup.optimizer, model, training.batches_per_epoch)?;
         let spill = Spill::new(&layout, part.blocks(), &setup.outbox.join(format!("spill-{}", setup.node)))?;

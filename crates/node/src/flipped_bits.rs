@@ -64,6 +64,7 @@ pub(crate) fn cell_on(
         }],
         layers: Vec::from_iter(std::iter::once(0..model.layers())),
         stash: vec![stash; model.layers()],
+        parked: Vec::new(),
         delta_coding: false,
         uncoded_eighths: 0,
         racks: Default::default(),

@@ -139,7 +139,7 @@ pub(crate) fn carry_note(note: &Note, send: impl FnOnce(&[u8]) -> Result<()>) ->
 }
 
 /// Fills `rows` from the peer's memory. Tells it whether that could be done, and returns the same.
-fn copy_loan(replicas: Replicas, peer: &Peer, tag: u64, rows: &mut [u8]) -> Result<bool> {
+pub(crate) fn copy_loan(replicas: Replicas, peer: &Peer, tag: u64, rows: &mut [u8]) -> Result<bool> {
     let (mut loan, is_whole) = (Loan::default(), AtomicBool::new(true));
     peer.receive(tag, bytes_of_mut(&mut loan))?;
     let pieces = rows.chunks_mut(4 * HANDOFF_WORDS).enumerate();

@@ -28,6 +28,7 @@ mod maximum;
 mod mesh;
 mod messages;
 mod mirrors;
+mod parking;
 mod part;
 mod partial_sums;
 mod pass;

@@ -97,6 +97,11 @@ impl Pool {
         shapes.iter().map(|&shape| suffice.then(|| best(shape).or_else(|| self.take(shape)))?).collect()
     }
 
+    /// All free matrices, for what is no matrix. Their seals must have been checked.
+    pub fn take_free(&self) -> Vec<Matrix> {
+        std::iter::from_fn(|| self.take_last(|_| true)).collect()
+    }
+
     /// The free matrices whose seals are still to be checked. Each comes back without them.
     pub fn unchecked(&self) -> impl Iterator<Item = Matrix> {
         std::iter::from_fn(|| self.take_last(|spare| spare.seals.is_some()))

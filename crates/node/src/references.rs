@@ -58,6 +58,12 @@ impl References {
         })
     }
 
+    /// Their memory, for another use. The next exchange starts from zeros, so all replicas must do this together.
+    pub fn forget(&mut self) -> &mut [u8] {
+        self.left_by = Some((u64::MAX, false));
+        bytemuck::cast_slice_mut(&mut self.bytes)
+    }
+
     /// Those of an exchange's partial sums, and those of its `totals`.
     pub fn deal(
         &mut self,

@@ -66,6 +66,7 @@ pub(crate) fn work(
     let shards = if mirrors.held().ids().is_empty() { &[][..] } else { &start.shards };
     shard::load(shards, &cell.setup.model, version, mirrors)?;
     memory.sums.clear_gradients();
+    memory.parking.clear();
     cell.workers.each().for_each(|mut worker| worker.workspace.has_sums = false);
     generation.reporter.send(&Report::Running { generation: generation.number });
     let setup = &cell.setup;
@@ -230,6 +231,9 @@ impl<'a> Trainer<'a> {
         }
         let [sender, _] = self.neighbours(flow);
         let waiting = self.timeline.time_with("wait", tag, sender);
+        if flow == Flow::Backward && sender.is_some_and(|it| !self.cell.setup.plan.parked_by(it).is_empty()) {
+            self.memory.parking.host(self.cell, self.replicas, tag)?;
+        }
         self.stage_links.receive_note(flow, tag, note)?;
         drop(waiting);
         let receiving = self.timeline.time_with("hand-off", tag, sender);

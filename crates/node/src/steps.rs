@@ -12,7 +12,7 @@ use stratum_model::formula::{Bound, Program};
 use stratum_model::rounding::TermBias;
 use stratum_model::rows::Context;
 use stratum_model::{Op, OpNode, Packed, State, Weights};
-use stratum_plan::{Instruction, Room, Routine, Step, Work};
+use stratum_plan::{Instruction, Move, Room, Routine, Step, Work};
 
 use crate::arithmetic;
 use crate::block::Held;
@@ -66,10 +66,17 @@ impl<'a> Steps<'a> {
         let tag = run.batch.unwrap_or(run.version);
         let _timer = timeline.time(run.name, tag);
         arithmetic::begin_routine();
-        let mut steps = run.routine.steps.iter().peekable();
-        while let Some(step) = steps.next() {
+        let mut steps = run.routine.steps.iter().enumerate().peekable();
+        while let Some((at, step)) = steps.next() {
             ensure!(self.acquire(step, slots), "the budget lacks a matrix");
-            let fused = steps.next_if(|next| self.can_fuse(step, next, memory) && self.acquire(next, slots));
+            let fused =
+                steps.next_if(|(_, next)| self.can_fuse(step, next, memory) && self.acquire(next, slots));
+            let (taken, fused) = (at..=fused.map_or(at, |it| it.0), fused.map(|it| it.1));
+            let due = |moves: &'a [Move]| moves.iter().enumerate().filter(|(_, it)| taken.contains(&it.step));
+            for (index, &Move { slot, .. }) in due(&run.routine.unparks) {
+                let (_timer, matrix) = (timeline.time("hand-off", tag), slots[slot].as_mut());
+                memory.parking.unpark(self.replicas, tag, index, matrix.expect("it was acquired"))?;
+            }
             let is_forward = std::ptr::eq(run.routine, &self.cell.program.forward);
             let sum = step.exchange().filter(|_| is_forward);
             let measured = sum.and_then(|node| self.cell.program.rounding.terms_of(node));
@@ -100,6 +107,10 @@ impl<'a> Steps<'a> {
                 self.cell.spill.take_wait() / self.cell.workers.wakers.len() as u32,
                 tag,
             );
+            for (index, &Move { slot, .. }) in due(&run.routine.parks) {
+                let (_timer, matrix) = (timeline.time("hand-off", tag), slots[slot].as_ref());
+                memory.parking.park(self.replicas, tag, index, matrix.expect("it is not yet released"))?;
+            }
             [step]
                 .into_iter()
                 .chain(fused)

@@ -14,8 +14,8 @@ use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, TileEdges};
 use stratum_job::{DecoderKind, Embeddings, Job, Metric, Precision};
 use stratum_kernels::random::Stream;
-use stratum_model::{Init, Model, Reference, shard};
-use stratum_plan::{Cell, Choices, Counts, Cover, ListedMirrors, Plan, Racks, Stash};
+use stratum_model::{Init, Model, Reference, Tape, shard};
+use stratum_plan::{Cell, Choices, Counts, Cover, ListedMirrors, Plan, Program, Racks, Stash};
 use stratum_wire::Credentials;
 
 struct Dice(Stream, u32);
@@ -73,6 +73,7 @@ fn random_plan(
         cells: (0..partitions * (cuts.len() - 1))
             .map(|_| Cell { machine: dice.below(2) as u32, threads: 1 + dice.below(3) })
             .collect(),
+        parked: Vec::new(),
         delta_coding: (partitions + cuts.len()) % 3 < 2,
         uncoded_eighths: [0, 3][partitions % 2],
         layers: cuts.windows(2).map(|ends| ends[0]..ends[1]).collect(),
@@ -88,6 +89,15 @@ fn random_plan(
     }
     count(&mut plan, dataset)?;
     Ok(plan)
+}
+
+/// Has about half of the layers park.
+fn park_some(dice: &mut Dice, plan: &mut Plan, model: &Model, job: &Job, labels: Labels) {
+    plan.stash.iter_mut().for_each(|stash| *stash = dice.pick(&[*stash, Stash::Park]));
+    let tape = Tape::for_job(model, &job.training, labels);
+    let programs =
+        plan.layers.iter().map(|layers| Program::compile(model, &tape, layers.clone(), &plan.stash));
+    plan.parked = programs.map(|program| program.parked()).collect();
 }
 
 /// Fills in the plan's counts straight from their definitions.
@@ -347,7 +357,10 @@ fn check(
         job.training.layer_precision = Some(model.layer_names.iter().cloned().zip(each).collect());
     }
     let hub_degrees: &[u64] = if has_strips { &[8, 12] } else { &[0, 6, 100, u64::MAX] };
-    let plan = random_plan(dice, &dataset, model.layers(), hub_degrees, racks)?;
+    let mut plan = random_plan(dice, &dataset, model.layers(), hub_degrees, racks)?;
+    if job.training.staleness == 0 && seed % 4 != 1 {
+        park_some(&mut Dice(dice.0.split(2), 0), &mut plan, &model, &job, dataset.meta().labels);
+    }
     Credentials::create(&folder.join("credentials"))?;
     let setup = |node| Setup {
         node: NodeId(node as u32),

@@ -16,6 +16,7 @@ use stratum_model::{Model, Objective, Op, Optimizer, State};
 use crate::fetching::Fetching;
 use crate::grid::{Counts, Plan};
 use crate::outline::Outline;
+use crate::parking::Parked;
 use crate::program::{Matrices, Program, Shape, Step, held_bytes};
 use crate::racks::{LANE_FRAMES, Racks};
 use crate::schedule::in_flight;
@@ -122,6 +123,8 @@ pub struct Demand<'a> {
     pub optimizer: &'a OptimizerSpec,
     /// That of the stage's program.
     pub outline: Arc<Outline>,
+    /// What the next stage parks here.
+    pub guest: Parked,
     /// The stage's layers.
     pub layers: Range<usize>,
     /// Which stage it is.
@@ -175,6 +178,7 @@ impl<'a> Workload<'a> {
             training,
             optimizer,
             outline: Arc::new(Outline::of(program, model, meta)),
+            guest: plan.parked_by(Stage(stage.0 + 1)),
             layers: plan.layers[stage.index()].clone(),
             stage,
             stages: plan.stages(),
@@ -283,6 +287,8 @@ pub struct Layout {
     pub hub_words: usize,
     /// Bytes on disk of one tile of each spilled value.
     pub spilled_tile_bytes: Vec<usize>,
+    /// Bytes for what the next stage parks here, beyond those that the idle matrices and the references offer.
+    pub guest_bytes: usize,
 }
 
 /// The words of the dataset that a stage holds in memory for each mirror.
@@ -376,7 +382,7 @@ impl Demand<'_> {
         let delta_width = outline.delta_width.filter(|_| self.delta_coding);
         let coded_eighths = 8usize.saturating_sub(self.uncoded_eighths.into());
         let [forward, backward] = [counts.forward, counts.backward].map(|it| it.rows_out + it.rows_in);
-        Layout {
+        let layout = Layout {
             rows,
             owned_rows: counts.tiles as usize * tile_rows,
             in_flight,
@@ -410,7 +416,18 @@ impl Demand<'_> {
             rounding_blocks: outline.rounding_blocks,
             gradients: if clipped { crate::in_flight(Stage(0), self.stages, training.staleness) } else { 1 },
             spilled_tile_bytes,
-        }
+            guest_bytes: 0,
+        };
+        let parked = self.guest.bytes(layout.owned_rows, rows - layout.owned_rows);
+        Layout { guest_bytes: parked.saturating_sub(self.idle_bytes(&layout)), ..layout }
+    }
+
+    /// What holds nothing between the stage's forward and backward pass.
+    fn idle_bytes(&self, layout: &Layout) -> usize {
+        let stashed = |shape| self.outline.held.stash.get(shape).unwrap_or(&0);
+        let words =
+            layout.matrices.iter().map(|(shape, count)| (count - stashed(shape)) * layout.words(*shape));
+        4 * words.sum::<usize>() + layout.reference_bytes
     }
 
     /// The blocks of the scores or the batches' masses, if this stage has them.
@@ -431,12 +448,14 @@ impl Demand<'_> {
             .iter()
             .map(|(&shape, &count)| count as u64 * Pages::<f32>::bytes_for(layout.words(shape) as u64));
         let held = layout.matrices.values().sum::<usize>() + layout.in_flight * self.outline.spilled.len();
+        let held = held + self.outline.parked_matrices;
         // A checksum for each block, and a pass's list of what each block holds.
         let checksums = tiles * (8 * held + LOAN_BYTES * layout.matrices.values().sum::<usize>()) as u64;
         let long_sums = MOST_LONG_LISTS as u64 * heap_bytes(8 * layout.widest_exchange as u64);
         let band_sums = Pages::<i64>::bytes_for(layout.banding.all_wide_sums() as u64);
         let training = [
             ("activations", matrices.sum::<u64>() + checksums + 4 * layout.hub_words as u64),
+            ("the next stage's stashes", layout.guest_bytes.next_multiple_of(DISK_BLOCK_BYTES) as u64),
             ("neighbours' requests", 4 * layout.told_words as u64),
             ("delta coding", self.reference_bytes(&layout)),
             ("relaying", self.relay_bytes(&layout)),

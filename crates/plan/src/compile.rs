@@ -27,6 +27,12 @@ impl Program {
         for (value, spilled) in cut.choose_saved(stash) {
             if spilled { &mut cut.spilled } else { &mut cut.kept }.push(value);
         }
+        let program = Self::keeping(&cut, evaluate, &stash[layers]);
+        program.parking(cut.choose_parked(stash).into_iter())
+    }
+
+    /// The program that parks nothing. `stash` has an entry for each of the stage's layers.
+    fn keeping(cut: &Cut, evaluate: Routine, stash: &[Stash]) -> Self {
         let spilled = cut.spilled.iter().map(|&value| cut.node(value).words()).collect();
         let backward = cut.backward();
         let with = |unmirrored: &[Value]| {
@@ -41,7 +47,7 @@ impl Program {
         let (forward, whole) = with(&[]);
         let plain = Self { forward, backward: whole, evaluate, spilled, rounding: cut.rounding.clone() };
         // The planner tries a great many ways to spill and recompute, and those keep few matrices anyway.
-        let count = |way| stash[layers.clone()].iter().filter(|&&it| it == way).count();
+        let count = |way| stash.iter().filter(|&&it| it == way).count();
         if count(Stash::Recompute) > 0 || count(Stash::Spill) > MOST_SPILLED_IF_LEAN {
             return plain;
         }
@@ -149,7 +155,7 @@ impl<'a> Cut<'a> {
         let needs =
             |how| self.layers.clone().filter(move |&layer| stash[layer] == how).flat_map(|l| self.needs(l));
         let mut spilled: BTreeMap<Value, bool> = needs(Stash::Spill).map(|value| (value, true)).collect();
-        spilled.extend(needs(Stash::Keep).map(|value| (value, false)));
+        spilled.extend(needs(Stash::Keep).chain(needs(Stash::Park)).map(|value| (value, false)));
 
         // Recomputation that reaches back to an earlier stage's value saves that instead.
         let spills = stash[self.layers.clone()].contains(&Stash::Spill);
@@ -165,6 +171,19 @@ impl<'a> Cut<'a> {
             }
         }
         spilled
+    }
+
+    /// The positions of those kept values that only layers which park need. The first stage keeps all.
+    fn choose_parked(&self, stash: &[Stash]) -> Vec<usize> {
+        if self.layers.start == 0 || !stash[self.layers.clone()].contains(&Stash::Park) {
+            return Vec::new();
+        }
+        let needs = |how| {
+            let layers = self.layers.clone().filter(|&layer| stash[layer] == how);
+            BTreeSet::from_iter(layers.flat_map(|layer| self.needs(layer)))
+        };
+        let parked = &needs(Stash::Park) - &needs(Stash::Keep);
+        (0..self.kept.len()).filter(|&at| parked.contains(&self.kept[at])).collect()
     }
 
     /// In order, this stage's kept values that mirrors do not read in the `backward` pass, but for the `last` of each width.
@@ -495,6 +514,14 @@ mod tests {
             let matrices = program("gcnii", layers, |_| Stash::Keep).held().matrices(1, false);
             assert_eq!([false, true].map(|has_mirrors| matrices[&Shape { width: 256, has_mirrors }]), [6, 4]);
         }
+    }
+
+    #[test]
+    fn a_parked_layer_takes_no_matrix_and_no_more_exchanges() {
+        let first_four = |layer| if (9..13).contains(&layer) { Stash::Park } else { Stash::Keep };
+        assert_eq!(needs("gcnii", 9..17, first_four), (6, 16));
+        assert_eq!(program("gcnii", 9..17, first_four).parked().owned_words, 4 * (256 + 8));
+        assert_eq!(program("gcnii", 0..9, |_| Stash::Park), program("gcnii", 0..9, |_| Stash::Keep));
     }
 
     #[test]

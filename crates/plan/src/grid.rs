@@ -8,6 +8,7 @@ use stratum_graph::Meta;
 use stratum_job::Stash;
 
 use crate::mirrors::ListedMirrors;
+use crate::parking::Parked;
 use crate::racks::Racks;
 
 /// One partition's share of an aggregation in one direction.
@@ -106,6 +107,9 @@ pub struct Plan {
     pub layers: Vec<Range<usize>>,
     /// Each layer's way of stashing.
     pub stash: Vec<Stash>,
+    /// What each stage parks in the one before, which must know that without its program. Empty if none does.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parked: Vec<Parked>,
     /// Whether partial sums travel as differences from the layer before's, for which nodes keep references.
     #[serde(default)]
     pub delta_coding: bool,
@@ -160,6 +164,7 @@ impl Plan {
             |end, stage: &Range<usize>| (stage.start == end && end < stage.end).then_some(stage.end);
         self.layers.iter().try_fold(0, follows) == Some(layers)
             && self.stash.len() == layers
+            && [0, self.layers.len()].contains(&self.parked.len())
             && self.racks.is_well_formed(self.partitions())
             && self.crossing.len() == self.racks.each().len()
             && self.cells.len() == self.counts.len() * self.layers.len()
@@ -171,6 +176,11 @@ impl Plan {
             && self.counts.iter().all(|it| is_possible(it.forward) && is_possible(it.backward))
             && self.largest_tile_edges <= most
             && self.cells.iter().all(|cell| cell.threads > 0)
+    }
+
+    /// What a stage parks. There may be no such stage.
+    pub fn parked_by(&self, stage: Stage) -> Parked {
+        self.parked.get(stage.index()).copied().unwrap_or_default()
     }
 
     /// The node in a cell.

@@ -12,6 +12,7 @@ use stratum_model::{Model, Op, OpNode, Packed};
 
 use crate::budget::MirrorWidths;
 use crate::fetching::BatchSize;
+use crate::parking::Parked;
 use crate::program::{Held, Program, Routine, Step};
 use crate::room::{Room, share_words};
 
@@ -21,6 +22,10 @@ pub struct Outline {
     pub(crate) held: Held,
     /// [`Program::spilled`].
     pub(crate) spilled: Vec<usize>,
+    /// [`Program::parked`].
+    pub parked: Parked,
+    /// In so many matrices.
+    pub parked_matrices: usize,
     pub(crate) mirror_widths: MirrorWidths,
     /// A copy of the whole program.
     pub(crate) bytes: u64,
@@ -87,6 +92,8 @@ impl Outline {
         Self {
             held: program.held(),
             spilled: program.spilled.clone(),
+            parked: program.parked(),
+            parked_matrices: program.forward.parks.len(),
             mirror_widths: MirrorWidths::of(meta, program),
             bytes: program.bytes(),
             rounding_blocks: program.rounding.blocks(),

@@ -13,6 +13,7 @@ use stratum_model::rounding::{Gauge, Rounding};
 use stratum_model::{Op, OpNode, Value};
 
 use crate::budget::heap_bytes;
+use crate::parking::Move;
 
 /// Where a value lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -179,6 +180,10 @@ pub struct Routine {
     pub outbound: Vec<usize>,
     /// Slots that become the batch's stash.
     pub to_stash: Vec<usize>,
+    /// The rest of the stash, which is parked in the stage before.
+    pub parks: Vec<Move>,
+    /// Where each of the forward pass's parked matrices comes back.
+    pub unparks: Vec<Move>,
 }
 
 impl Routine {
@@ -300,9 +305,13 @@ impl Program {
             let lists = [acquire, scratch, release].map(|list| list_bytes(list));
             places.chain(lists).sum::<u64>() + list_bytes(instructions)
         };
-        let of_routine = |Routine { slots, steps, .. }: &Routine| {
+        let of_routine = |Routine { slots, steps, parks, unparks, .. }: &Routine| {
             let each = steps.iter().map(|step| of_step(step) + step.nodes().map(held_bytes).sum::<u64>());
-            each.sum::<u64>() + list_bytes(steps) + 3 * list_bytes(slots)
+            each.sum::<u64>()
+                + list_bytes(steps)
+                + 3 * list_bytes(slots)
+                + list_bytes(parks)
+                + list_bytes(unparks)
         };
         self.routines().into_iter().map(of_routine).sum::<u64>() + self.rounding.bytes()
     }
@@ -335,7 +344,7 @@ impl Program {
 #[derive(Clone, Debug)]
 pub struct Held {
     /// Between its forward and its backward pass.
-    stash: Matrices,
+    pub(crate) stash: Matrices,
     /// At the worst moment of any routine.
     working: Matrices,
     /// While one routine's are still being sent, and the next one's arrive.

@@ -92,7 +92,15 @@ impl Listing {
             [&self.inbound, &self.from_stash, &self.outbound, &self.to_stash].map(|registers| {
                 registers.iter().filter_map(|register| allocator.places[register.0]?.slot()).collect()
             });
-        Routine { slots: allocator.slots, inbound, from_stash, steps, outbound, to_stash }
+        Routine {
+            slots: allocator.slots,
+            inbound,
+            from_stash,
+            steps,
+            outbound,
+            to_stash,
+            ..Routine::default()
+        }
     }
 
     /// Begins each pass with the single columns that it makes of the dataset alone and uses up, such as a degree's

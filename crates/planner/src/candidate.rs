@@ -1,12 +1,10 @@
 //! A plan under consideration, and how plans are ranked: by time, with a penalty for each aim missed.
 
 use std::cmp::{Ordering, min_by};
-use std::ops::Range;
-use std::sync::Arc;
 
 use stratum_plan::Plan;
 
-use crate::cuts::{Cut, Cutter, Fitted};
+use crate::cuts::{Cut, Cutter};
 use crate::delta_coding::DeltaCoding;
 use crate::grids::Grid;
 use crate::layout::Layout;
@@ -64,10 +62,8 @@ impl<'a> Candidate<'a> {
             Layout::new(search, resources, search.graph.of_plan(plan).into(), placement.into(), &threads);
         let delta_coding = DeltaCoding { is_on: plan.delta_coding, uncoded_eighths: plan.uncoded_eighths };
         let layout = Layout { delta_coding, ..layout };
-        let fitted = |(stage, layers): (usize, &Range<usize>)| {
-            Arc::new(Fitted::new(&layout, stage, layers, &plan.stash[layers.clone()]))
-        };
-        Self::new(&layout, Cut::new(&layout, plan.layers.iter().enumerate().map(fitted).collect()))
+        let stages = plan.layers.iter().map(|layers| (layers, &plan.stash[layers.clone()]));
+        Self::new(&layout, Cut::of(&layout, stages))
     }
 
     pub fn best_cut(layout: &Layout<'a>) -> Self {

@@ -215,6 +215,13 @@ impl Layout<'_> {
             .map(|way| 4.0 * work.handed_words[way] * rows as f64 + work.handed_matrices[way] * beside as f64)
     }
 
+    /// The bytes that a node parks in the stage before, and takes back.
+    pub fn parked_bytes(&self, work: &Work, counts: &Counts) -> f64 {
+        let bytes =
+            work.parked.bytes(counts.tiles as usize * self.graph.meta.tile_rows, counts.mirrors as usize);
+        2.0 * (bytes as f64 + work.parked_matrices * FRAME_OVERHEAD_BYTES as f64)
+    }
+
     /// What a node of `stage` sends to the neighbouring stages at most besides, and receives: the numbers in the notes that
     /// go back, the clipping factor, and the headers of a large matrix's further frames. They take no time to speak of.
     pub fn noted_bytes(&self, stage: usize, work: &Work, counts: &Counts) -> [f64; 2] {
@@ -255,7 +262,8 @@ impl Layout<'_> {
                     * [[flow.rows_out, flow.rows_in], counts.totals()].as_flattened().iter().sum::<u64>()
                         as f64
         });
-        let [handed_bytes, _] = self.handed_bytes(work, counts);
+        let ([handed_bytes, _], parked_bytes) =
+            (self.handed_bytes(work, counts), self.parked_bytes(work, counts));
         let beside = [
             (Unit::TileParameter, work.parameters * counts.tiles as f64),
             (Unit::SocketByte, sent + received),
@@ -263,7 +271,8 @@ impl Layout<'_> {
         let fetching = work.fetches.bill * (counts.tiles as f64 / f64::from(self.graph.meta.tiles()));
         let parallel = summing.fold(work.row * rows + Bill::of(beside) + fetching, Add::add);
         let serial = Bill::of([
-            (Unit::HandedByte, handed_bytes),
+            // All threads copy what is parked, but nothing else goes on meanwhile.
+            (Unit::HandedByte, handed_bytes + parked_bytes / f64::from(class.threads)),
             (Unit::Parameter, work.parameters + work.table_words * rows),
             (Unit::ProductFlop, work.step_flops),
         ]);
@@ -271,7 +280,7 @@ impl Layout<'_> {
             parallel: parallel * self.contention(&class.allotment, class.threads),
             serial: serial * self.contention(&class.allotment, 1),
             exchanged_bytes: sent.max(received),
-            handed_bytes,
+            handed_bytes: handed_bytes + parked_bytes,
             disk_bytes: 8.0 * work.spilled_words * rows,
         }
     }

@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use stratum_base::Stage;
-use stratum_plan::{Budget, Stash, in_flight};
+use stratum_plan::{Budget, Parked, Stash, in_flight};
 
 use crate::cost::{StageTime, Time};
 use crate::layout::Layout;
+use crate::parking::Parker;
 use crate::stashing::{Family, stride};
 
 /// Only this many of the worst stages are tried as givers of a layer.
@@ -34,6 +35,8 @@ const UNEVENNESS_WEIGHT: f64 = 1e-3;
 pub(crate) struct Fitted {
     pub layers: Range<usize>,
     pub stash: Vec<Stash>,
+    /// What it parks in the stage before.
+    pub parked: Parked,
     pub time: StageTime,
     /// What its fullest node needs.
     pub budget: Budget,
@@ -42,10 +45,21 @@ pub(crate) struct Fitted {
 }
 
 impl Fitted {
-    pub fn new(layout: &Layout, stage: usize, layers: &Range<usize>, stash: &[Stash]) -> Self {
-        let (needs, time) = (layout.needs(stage, layers, stash), layout.stage_time(layers, stash));
-        let excess = layout.excess(&needs);
-        Self { layers: layers.clone(), stash: stash.to_vec(), time, excess, budget: needs.budget }
+    /// `guest` is what the next stage parks in it.
+    pub fn new(layout: &Layout, stage: usize, layers: &Range<usize>, stash: &[Stash], guest: Parked) -> Self {
+        let (needs, time) = (layout.needs(stage, layers, stash, guest), layout.stage_time(layers, stash));
+        let (excess, parked) = (layout.excess(&needs), layout.programs.outline(layers, stash).parked);
+        Self { layers: layers.clone(), stash: stash.to_vec(), parked, time, excess, budget: needs.budget }
+    }
+
+    /// The lower, the better.
+    pub fn rank(&self) -> (f64, f64) {
+        (self.excess, self.time.alone.seconds)
+    }
+
+    /// Whether it is short of memory for keeping all.
+    fn is_strained(&self) -> bool {
+        self.excess > 0.0 || self.stash.iter().any(|&way| way != Stash::Keep)
     }
 }
 
@@ -57,8 +71,25 @@ pub(crate) struct Cut {
 }
 
 impl Cut {
-    pub fn new(layout: &Layout, stages: Vec<Arc<Fitted>>) -> Self {
+    fn new(layout: &Layout, stages: Vec<Arc<Fitted>>) -> Self {
         Self { time: layout.time(&Vec::from_iter(stages.iter().map(|stage| stage.time))), stages }
+    }
+
+    /// Stages whose layers and ways to stash are already chosen.
+    pub fn of<'s>(layout: &Layout, stages: impl Iterator<Item = (&'s Range<usize>, &'s [Stash])>) -> Self {
+        let (mut fitted, mut guest) = (Vec::new(), Parked::default());
+        for (stage, (layers, stash)) in Vec::from_iter(stages).into_iter().enumerate().rev() {
+            let it = Fitted::new(layout, stage, layers, stash, guest);
+            guest = it.parked;
+            fitted.push(Arc::new(it));
+        }
+        fitted.reverse();
+        Self::new(layout, fitted)
+    }
+
+    /// The same stages on another layout.
+    pub fn on(&self, layout: &Layout) -> Self {
+        Self::of(layout, self.stages.iter().map(|it| (&it.layers, &it.stash[..])))
     }
 
     /// The worst stage's excess: zero if the cut fits.
@@ -94,12 +125,14 @@ impl Cut {
 /// Finds a layout's best cut.
 pub(crate) struct Cutter<'a> {
     layout: &'a Layout<'a>,
+    /// Each stage as if it were alone.
     known: HashMap<(usize, Range<usize>), Arc<Fitted>>,
+    parker: Parker,
 }
 
 impl<'a> Cutter<'a> {
     pub fn new(layout: &'a Layout<'a>) -> Self {
-        Self { layout, known: HashMap::new() }
+        Self { layout, known: HashMap::new(), parker: Parker::default() }
     }
 
     /// The time with even stages and memory to spare, which the best cut will hardly beat.
@@ -176,13 +209,13 @@ impl<'a> Cutter<'a> {
     fn better(&mut self, cut: &Cut, layers: usize) -> Option<Cut> {
         let lengths = cut.lengths();
         let pipelined = self.layout.job.training.staleness > 0;
-        let strained =
-            |stage: &Fitted| stage.excess > 0.0 || stage.stash.iter().any(|&way| way != Stash::Keep);
         let mut givers: Vec<usize> = (0..lengths.len())
-            .filter(|&stage| lengths[stage] > layers && (pipelined || strained(&cut.stages[stage])))
+            .filter(|&stage| lengths[stage] > layers && (pipelined || cut.stages[stage].is_strained()))
             .collect();
         let burden = |&stage: &usize| {
-            [cut.stages[stage].excess, cut.stages[stage].time.alone.seconds].map(f64::to_bits)
+            let Fitted { excess, parked, time, .. } = *cut.stages[stage];
+            // Stages that park have taken the layers of one that cannot, and so take longer.
+            (excess.to_bits(), parked.is_empty(), time.alone.seconds.to_bits())
         };
         givers.sort_by_key(|stage| std::cmp::Reverse(burden(stage)));
         let (mut best, mut least) = (None, cut.badness());
@@ -229,7 +262,15 @@ impl<'a> Cutter<'a> {
             ((stage, layers.clone()), Arc::new(fit(layout, stage, layers)))
         };
         self.known.par_extend(new.into_par_iter().map(fitted));
-        Cut::new(layout, stages.iter().map(|stage| self.known[stage].clone()).collect())
+        let alone = Cut::new(layout, stages.iter().map(|stage| self.known[stage].clone()).collect());
+        if layout.job.plan.stash == Some(Stash::Park) {
+            return alone.on(layout);
+        }
+        if !layout.may_park() || !alone.stages[1..].iter().any(|stage| stage.is_strained()) {
+            return alone;
+        }
+        let together = Cut::new(layout, self.parker.together(layout, &alone.stages));
+        if together.badness() < alone.badness() { together } else { alone }
     }
 
     fn fitted(&mut self, stage: usize, layers: Range<usize>) -> Arc<Fitted> {
@@ -240,9 +281,10 @@ impl<'a> Cutter<'a> {
 
 /// The fastest way to stash that fits, or else the one that comes closest.
 fn fit(layout: &Layout, stage: usize, layers: Range<usize>) -> Fitted {
-    let with = |stash: &[Stash]| Fitted::new(layout, stage, &layers, stash);
+    let with = |stash: &[Stash]| Fitted::new(layout, stage, &layers, stash, Parked::default());
     let pinned = layout.job.plan.stash;
-    let plain = with(&vec![pinned.unwrap_or(Stash::Keep); layers.len()]);
+    let way = pinned.map_or(Stash::Keep, |way| way.in_stage(stage));
+    let plain = with(&vec![way; layers.len()]);
     if pinned.is_some() || plain.excess == 0.0 {
         return plain;
     }
@@ -252,24 +294,24 @@ fn fit(layout: &Layout, stage: usize, layers: Range<usize>) -> Fitted {
     let firsts = families.filter_map(|family| {
         first_to_fit(layout, stage, &layers, &family.ways(layers.len(), in_flight)).map(|way| with(way))
     });
-    let rank = |fitted: &Fitted| (fitted.excess, fitted.time.alone.seconds);
     firsts
         .collect::<Vec<_>>()
         .into_iter()
-        .fold(plain, |best, tried| if rank(&tried) < rank(&best) { tried } else { best })
+        .fold(plain, |best, tried| if tried.rank() < best.rank() { tried } else { best })
 }
 
 /// An early one of a family's `ways` that fits. If none does, one that fits the memory, or else the last.
 ///
 /// Memory falls from way to way, but not strictly, so bisection may end on a way that spills more than it need.
-fn first_to_fit<'w>(
+pub(crate) fn first_to_fit<'w>(
     layout: &Layout,
     stage: usize,
     layers: &Range<usize>,
     ways: &'w [Vec<Stash>],
 ) -> Option<&'w Vec<Stash>> {
     let known = vec![OnceCell::new(); ways.len()];
-    let needs = |at: usize| known[at].get_or_init(|| layout.needs(stage, layers, &ways[at]));
+    let needs =
+        |at: usize| known[at].get_or_init(|| layout.needs(stage, layers, &ways[at], Parked::default()));
     let near = || (0..ways.len()).rev().take_while(|&at| needs(at).fill < WORTH_SCANNING);
     let Some(last) = near().find(|&at| needs(at).fill <= 1.0) else { return ways.last() };
     let first = Vec::from_iter(0..last).partition_point(|&at| needs(at).fill > 1.0);

@@ -122,7 +122,7 @@ mod tests {
             let later = brute_force(layout, stage + 1, end);
             let ways = Family::ALL.into_iter().flat_map(|family| family.ways(end - start, in_flight));
             for way in ways.chain([vec![Stash::Keep; end - start]]).filter(|_| !later.is_empty()) {
-                let budget = layout.needs(stage as usize, &(start..end), &way).budget;
+                let budget = layout.needs(stage as usize, &(start..end), &way, Default::default()).budget;
                 let with = |[memory, disk]: &Needs| {
                     [budget.memory_bytes().max(*memory), budget.disk_bytes.max(*disk)]
                 };

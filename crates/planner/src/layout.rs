@@ -7,7 +7,7 @@ use std::sync::Arc;
 use stratum_base::Stage;
 use stratum_job::Job;
 use stratum_model::OpNode;
-use stratum_plan::{Budget, Counts, Demand, Stash, in_flight};
+use stratum_plan::{Budget, Counts, Demand, Parked, Stash, in_flight};
 
 use crate::checkpoints::Checkpoints;
 use crate::delta_coding::DeltaCoding;
@@ -121,8 +121,8 @@ impl<'a> Layout<'a> {
     pub fn room_to_grow(&self, class: &Class) -> f64 {
         let length = (self.programs.model.layers() - 1).div_ceil(self.stages as usize).max(1);
         let [empty, full] = [Counts::default(), class.worst].map(|worst| {
-            let budget = self.budget(&Class { worst, ..*class }, 0, &(0..length), &vec![Stash::Keep; length]);
-            budget.memory_bytes() as f64
+            let (class, stash) = (Class { worst, ..*class }, vec![Stash::Keep; length]);
+            self.budget(&class, 0, &(0..length), &stash, Parked::default()).memory_bytes() as f64
         });
         (class.allotment.memory_bytes as f64 - empty) / (full - empty).max(1.0)
     }
@@ -147,9 +147,10 @@ impl<'a> Layout<'a> {
         (4 * row_words) as f64 * self.graph.naive_rows(self.nodes())
     }
 
-    pub fn needs(&self, stage: usize, layers: &Range<usize>, stash: &[Stash]) -> Needs {
+    /// `guest` is what the next stage parks in this one.
+    pub fn needs(&self, stage: usize, layers: &Range<usize>, stash: &[Stash], guest: Parked) -> Needs {
         let each = self.classes.iter().map(|class| {
-            let budget = self.budget(class, stage, layers, stash);
+            let budget = self.budget(class, stage, layers, stash, guest);
             Needs { fill: budget.memory_bytes() as f64 / class.allotment.memory_bytes.max(1) as f64, budget }
         });
         let both = |a: Needs, b: Needs| {
@@ -161,13 +162,21 @@ impl<'a> Layout<'a> {
     }
 
     /// What no node of a class exceeds in a stage.
-    fn budget(&self, class: &Class, stage: usize, layers: &Range<usize>, stash: &[Stash]) -> Budget {
+    fn budget(
+        &self,
+        class: &Class,
+        stage: usize,
+        layers: &Range<usize>,
+        stash: &[Stash],
+        guest: Parked,
+    ) -> Budget {
         let demand = Demand {
             meta: &self.graph.meta,
             model: &self.programs.model,
             training: &self.job.training,
             optimizer: &self.job.optimizer,
             outline: self.programs.outline(layers, stash),
+            guest,
             layers: layers.clone(),
             stage: Stage(stage as u32),
             stages: self.stages,

@@ -27,6 +27,7 @@ mod listing;
 mod memo;
 mod mirroring;
 mod page;
+mod parking;
 mod partition;
 mod partition_set;
 mod placement;
@@ -51,6 +52,7 @@ mod tolls;
 mod uplinks;
 
 use anyhow::Result;
+use stratum_base::Stage;
 use stratum_graph::Dataset;
 use stratum_job::Job;
 use stratum_model::Model;
@@ -174,9 +176,13 @@ pub fn has_the_memory(
         let graph = &Splits::of(dataset, job.plan.random_tiles)?;
         let search =
             Search { job, programs: &Programs::new(model.clone(), &graph.meta, job)?, graph, resources };
-        let layout = Candidate::running(&search, resources, plan).layout;
-        let mut stages = plan.layers.iter().enumerate();
-        Ok(stages.all(|(stage, layers)| layout.needs(stage, layers, &plan.stash[layers.clone()]).fill <= 1.0))
+        let Candidate { layout, cut, .. } = Candidate::running(&search, resources, plan);
+        let mut stages = (0..).map(Stage).zip(&cut.stages);
+        Ok(stages.all(|(stage, it)| {
+            let needs =
+                layout.needs(stage.index(), &it.layers, &it.stash, plan.parked_by(Stage(stage.0 + 1)));
+            needs.fill <= 1.0 && it.parked == plan.parked_by(stage)
+        }))
     })
 }
 

@@ -12,7 +12,6 @@ use stratum_base::warn;
 use stratum_plan::{Counts, Flow, Stash};
 
 use crate::candidate::Candidate;
-use crate::cuts::{Cut, Fitted};
 use crate::delta_coding::DeltaCoding;
 use crate::layout::Layout;
 use crate::listing::Listing;
@@ -44,6 +43,9 @@ const RETREATS: [f64; 3] = [1.0, 0.9, 0.7];
 /// Listed mirrors save about this share of what partial sums cost, if there is room for one to so many sums.
 const SAVED_SHARE: f64 = 0.15;
 const SUMS_PER_MIRROR: f64 = 10.0;
+
+/// Stages park to make room for one mirror to so many sums: the first of these that can be had. More seldom pay.
+const SUMS_PER_MIRROR_TRIED: [u64; 6] = [4, 5, 6, 8, 11, 16];
 
 impl<'a> Search<'a> {
     /// The survey, if mirrors may be listed for `plan`. The planner takes no more memory for that than a node has.
@@ -79,8 +81,8 @@ impl<'a> Search<'a> {
         let Some(survey) = self.survey_for_listing(&winner) else { return Ok(winner) };
         let winner = Candidate::new(&winner.layout, winner.cut);
         let (split, price) = (&winner.layout.split, self.price_of_a_mirror(&winner));
-        let unburdened = self.unburdened(&winner);
-        let plans = [&winner].into_iter().chain(&unburdened);
+        let others = [self.unburdened(&winner), self.parking_for_mirrors(&winner)].concat();
+        let plans = [&winner].into_iter().chain(&others);
         let plans = Vec::from_iter(plans.map(|plan| (plan, self.room_for_mirrors(plan))));
         let most = |at: usize| plans.iter().map(|(_, room)| room[at]).max().unwrap_or(0);
         let room = Vec::from_iter((0..split.counts.len()).map(most));
@@ -118,7 +120,11 @@ impl<'a> Search<'a> {
                     counted.try_get(Vec::from_iter(kept), |_| self.graph.with_listed(split, &listing))?;
                 let tried = self.on_split(plan, listed);
                 if tried.fits() {
-                    best = min_by(best, tried, Candidate::compare);
+                    // Fewer mirrors may have paid than it has parked for.
+                    let recut =
+                        (tried.layers_that(Stash::Park) > 0).then(|| Candidate::best_cut(&tried.layout));
+                    best =
+                        [tried].into_iter().chain(recut).fold(best, |a, b| min_by(a, b, Candidate::compare));
                     break;
                 }
             }
@@ -143,6 +149,45 @@ impl<'a> Search<'a> {
         best.filter(|plan| plan.fits() && !plan.runs_like(winner)).collect()
     }
 
+    /// Plans on the `winner`'s grid that park as much as it takes to hold many mirrors, with delta coding and without.
+    fn parking_for_mirrors(&self, winner: &Candidate<'a>) -> Vec<Candidate<'a>> {
+        if !winner.layout.may_park() {
+            return Vec::new();
+        }
+        let split = &winner.layout.split;
+        let uncoded = DeltaCoding::new(self.job.plan.delta_coding.unwrap_or(false));
+        let layouts = Layout { delta_coding: uncoded, ..winner.layout.clone() }.codings();
+        let roomiest = |layout: Layout<'a>| {
+            let plan = Candidate { layout, ..winner.clone() };
+            let each = SUMS_PER_MIRROR_TRIED.iter().map(|sums| {
+                let mirrors = vec![split.mean.forward.rows_out / sums; split.counts.len()];
+                Candidate::best_cut(&self.with_mirrors(&plan, &mirrors).layout)
+            });
+            let found = each.into_iter().find(|it| it.fits() && !it.spills_or_recomputes())?;
+            (found.layers_that(Stash::Park) > 0).then(|| self.on_split(&found, split.clone()))
+        };
+        let layouts = Vec::from_iter(layouts.filter(|it| it.delta_coding.uncoded_eighths == 0));
+        layouts.into_par_iter().filter_map(roomiest).filter(|it| !it.runs_like(winner)).collect()
+    }
+
+    /// `plan` as it is expected to be with so many listed `mirrors` in each partition.
+    fn with_mirrors(&self, plan: &Candidate<'a>, mirrors: &[u64]) -> Candidate<'a> {
+        let listing = |(counts, &mirrors): (&Counts, &u64)| {
+            let delegating = |flow: Flow| {
+                let edges = flow.remote_edges / EDGES_PER_DELEGATED;
+                Flow { delegated_edges: edges, adopted_edges: edges, ..flow }
+            };
+            let [forward, backward] = [counts.forward, counts.backward].map(delegating);
+            let listed = (mirrors as f64 / MIRRORS_PER_VERTEX) as u64;
+            Counts { mirrors, mirrored: mirrors, listed, forward, backward, ..*counts }
+        };
+        let split = &plan.layout.split;
+        self.on_split(
+            plan,
+            self.graph.with_counts(split, 0, split.counts.iter().zip(mirrors).map(listing).collect()),
+        )
+    }
+
     /// The most listed mirrors that each partition is expected to hold.
     fn room_for_mirrors(&self, winner: &Candidate<'a>) -> Vec<u64> {
         let (layout, partitions) = (&winner.layout, u64::from(winner.layout.split.partitions()));
@@ -151,19 +196,7 @@ impl<'a> Search<'a> {
         // Each gets `more - most` above what it has, since the fullest class decides.
         let room =
             |more: u64| Vec::from_iter(held.iter().map(|held| (held + more).saturating_sub(most).min(most)));
-        let fits = |more: u64| {
-            let listing = |(counts, mirrors): (&Counts, u64)| {
-                let delegating = |flow: Flow| {
-                    let edges = flow.remote_edges / EDGES_PER_DELEGATED;
-                    Flow { delegated_edges: edges, adopted_edges: edges, ..flow }
-                };
-                let [forward, backward] = [counts.forward, counts.backward].map(delegating);
-                let listed = (mirrors as f64 / MIRRORS_PER_VERTEX) as u64;
-                Counts { mirrors, mirrored: mirrors, listed, forward, backward, ..*counts }
-            };
-            let counts = Vec::from_iter(layout.split.counts.iter().zip(room(more)).map(listing));
-            self.on_split(winner, self.graph.with_counts(&layout.split, 0, counts)).fits()
-        };
+        let fits = |more: u64| self.with_mirrors(winner, &room(more)).fits();
         let (mut fitting, mut too_many) = (0, 2 * most + 1);
         while too_many - fitting > 1 {
             let more = fitting.midpoint(too_many);
@@ -204,8 +237,6 @@ impl<'a> Search<'a> {
         let threads = Vec::from_iter(plan.layout.classes.iter().map(|class| class.threads));
         let layout = Layout::new(self, self.resources, split.into(), plan.layout.placement.clone(), &threads);
         let layout = Layout { delta_coding: plan.layout.delta_coding, ..layout };
-        let refit =
-            |(at, it): (usize, &Arc<Fitted>)| Arc::new(Fitted::new(&layout, at, &it.layers, &it.stash));
-        Candidate::new(&layout, Cut::new(&layout, plan.cut.stages.iter().enumerate().map(refit).collect()))
+        Candidate::new(&layout, plan.cut.on(&layout))
     }
 }

@@ -145,9 +145,12 @@ impl Display for StageSummary {
             ByteSize(self.memory_bytes),
             duration(self.batch_seconds)
         )?;
-        for (way, verb) in
-            [(Stash::Keep, "keeps"), (Stash::Recompute, "recomputes"), (Stash::Spill, "spills")]
-        {
+        for (way, verb) in [
+            (Stash::Keep, "keeps"),
+            (Stash::Park, "parks"),
+            (Stash::Recompute, "recomputes"),
+            (Stash::Spill, "spills"),
+        ] {
             match self.stash.iter().filter(|&&stash| stash == way).count() {
                 0 => {}
                 layers => write!(f, ", {verb} {layers}")?,

@@ -330,6 +330,7 @@ impl Candidate<'_> {
             machine,
             threads: layout.class_of(node / layout.stages as usize).threads as usize,
         };
+        let parked = Vec::from_iter(self.cut.stages.iter().map(|stage| stage.parked));
         Plan {
             owners: split.owners.clone(),
             hub_degree: split.hub_degree,
@@ -341,6 +342,7 @@ impl Candidate<'_> {
             crossing: split.crossing.counts.clone(),
             layers: self.cut.stages.iter().map(|stage| stage.layers.clone()).collect(),
             stash: self.cut.stages.iter().flat_map(|stage| stage.stash.iter().copied()).collect(),
+            parked: if parked.iter().all(|it| it.is_empty()) { Vec::new() } else { parked },
             delta_coding: layout.delta_coding.is_on,
             uncoded_eighths: layout.delta_coding.uncoded_eighths,
             cells: layout.placement.machine_of.iter().enumerate().map(cell).collect(),
@@ -378,7 +380,8 @@ impl Candidate<'_> {
             for (stage, (work, &machine)) in works.iter().zip(row).enumerate() {
                 moved[machine as usize] += layout.exchanged_bytes(work, counts).iter().sum::<f64>()
                     + layout.handed_bytes(work, counts).iter().sum::<f64>()
-                    + layout.noted_bytes(stage, work, counts).iter().sum::<f64>();
+                    + layout.noted_bytes(stage, work, counts).iter().sum::<f64>()
+                    + 2.0 * layout.parked_bytes(work, counts);
             }
         }
         moved
@@ -402,8 +405,11 @@ impl Candidate<'_> {
             let hands_out =
                 |row: &[u32]| row[stage.max(1) - 1..stages.min(stage + 2)].iter().any(|&it| it != row[stage]);
             let handing = rows().zip(&layout.split.counts).filter(|(row, _)| hands_out(row));
-            let sent =
-                |counts| layout.handed_bytes(&work, counts)[0] + layout.noted_bytes(stage, &work, counts)[0];
+            let sent = |counts| {
+                layout.handed_bytes(&work, counts)[0]
+                    + layout.noted_bytes(stage, &work, counts)[0]
+                    + layout.parked_bytes(&work, counts)
+            };
             let handed: f64 = handing.map(|(_, counts)| sent(counts)).sum();
             handed + if is_spread { layout.crossing_bytes(&work) } else { 0.0 }
         });
@@ -450,11 +456,14 @@ impl Candidate<'_> {
         self.cut.stages.iter().flat_map(|stage| &stage.stash).filter(|&&stash| stash == way).count()
     }
 
+    pub(crate) fn spills_or_recomputes(&self) -> bool {
+        self.layers_that(Stash::Recompute) + self.layers_that(Stash::Spill) > 0
+    }
+
     /// Says so if it is not the cap that makes layers recompute or spill.
     fn cramped(&self, resources: &Resources) -> Option<String> {
-        let strained = self.layers_that(Stash::Recompute) + self.layers_that(Stash::Spill) > 0;
         self.short_of_memory(resources)
-            .filter(|_| strained)
+            .filter(|_| self.spills_or_recomputes())
             .map(|short| format!("{short}, which slows this plan"))
     }
 

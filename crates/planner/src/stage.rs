@@ -15,7 +15,7 @@ use stratum_kernels::packing::PIECE;
 use stratum_model::curves::Curves;
 use stratum_model::links::Links;
 use stratum_model::{Model, Objective, Op, Optimizer, Tape, Type};
-use stratum_plan::{Outline, Program, Routine, Stash};
+use stratum_plan::{Outline, Parked, Program, Routine, Stash};
 
 use crate::checkpoints::SetBytes;
 use crate::fetching::Fetches;
@@ -45,6 +45,9 @@ pub(crate) struct Work {
     /// The matrices that they are in.
     pub handed_matrices: [f64; 2],
     pub spilled_words: f64,
+    /// What goes to the stage before and comes back, and in how many matrices.
+    pub parked: Parked,
+    pub parked_matrices: f64,
     /// Passes and exchanges.
     pub steps: f64,
     pub exchanges: [f64; 2],
@@ -260,6 +263,8 @@ impl Programs {
             step_flops: Optimizer::product_flops(&self.optimizer, &self.model, layers.clone()),
             summed_bytes: (blocks as f64 + tally) * size_of::<Block>() as f64,
             spilled_words: spilled.sum::<usize>() as f64,
+            parked: program.parked(),
+            parked_matrices: program.forward.parks.len() as f64,
             ..Work::default()
         };
         if layers.end == self.model.layers() && !self.curves.is_empty() {

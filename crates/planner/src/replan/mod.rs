@@ -388,7 +388,10 @@ fn broken_pins(pins: &PlanSpec, plan: &Plan, resources: &Resources) -> usize {
         pins.partitions.is_some_and(|partitions| partitions != plan.partitions()),
         pins.pinned_stages().is_some_and(|stages| stages != plan.stages()),
         pins.hub_degree.is_some_and(|degree| degree != plan.hub_degree),
-        pins.stash.is_some_and(|way| plan.stash.iter().any(|&stash| stash != way)),
+        pins.stash.is_some_and(|way| {
+            let mut stages = plan.layers.iter().map(|layers| &plan.stash[layers.clone()]).enumerate();
+            stages.any(|(stage, stash)| stash.iter().any(|&it| it != way.in_stage(stage)))
+        }),
         pins.threads.is_some_and(|threads| plan.cells.iter().any(|cell| cell.threads != threads as usize)),
         pins.use_all_nodes && plan.cells.len() != resources.nodes() as usize,
     ];

@@ -40,6 +40,10 @@ const STEAL_PER_DOUBLING: f64 = 1.15;
 /// No more steal than this is believed. Machines that have hardly worked yet show over twice what they then lose.
 const MOST_STEAL: f64 = 0.15;
 
+/// What a parked byte costs the cores, over a handed one. All threads share that, but nothing else goes on meanwhile
+/// (journal/parking.md).
+const PARKING: f64 = 0.4;
+
 /// A batch's seconds, and what they go on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Time {
@@ -271,8 +275,7 @@ impl Layout<'_> {
         let fetching = work.fetches.bill * (counts.tiles as f64 / f64::from(self.graph.meta.tiles()));
         let parallel = summing.fold(work.row * rows + Bill::of(beside) + fetching, Add::add);
         let serial = Bill::of([
-            // All threads copy what is parked, but nothing else goes on meanwhile.
-            (Unit::HandedByte, handed_bytes + parked_bytes / f64::from(class.threads)),
+            (Unit::HandedByte, handed_bytes + PARKING * parked_bytes / f64::from(class.threads)),
             (Unit::Parameter, work.parameters + work.table_words * rows),
             (Unit::ProductFlop, work.step_flops),
         ]);

@@ -80,6 +80,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [first-round-of-speed](first-round-of-speed.md): the fused passes, the flow, the codes and the mirrors, timed together on a quiet host and on 11 machines.
 - [gathers-at-full-size](gathers-at-full-size.md): a profile of the whole job, the floor of the gathers, and prefetching and threads that gave nothing.
 - [second-round-of-speed](second-round-of-speed.md): passes, scales and hand-offs, timed together on a quiet host.
+- [parking](parking.md): stashes that wait in the idle stage before, which makes room for references and mirrors.
 - [memory-is-the-limit](memory-is-the-limit.md): what holds 32 cores back, and sums in bands and sweeps, which move fewer bytes.
 - [cache-sets](cache-sets.md): binning shares in whole registers, a skewed matrix that showed no gain, and a large node's serial parts.
 - [against-the-release](against-the-release.md): the main job against two earlier builds and PyG, and one node from 1 to 32 cores.

@@ -1,4 +1,4 @@
-"""Stashes that wait in the memory of the stage before: the same bits, whatever befalls either node."""
+"""Stashes that wait in the stage before: the same bits, whatever befalls either node."""
 
 import json
 import shutil
@@ -11,8 +11,9 @@ from faults import Underway, named
 from harness import RATES, Job, Lab, grid
 from test_plans import plan_of, train_watched
 
-# While the file SWITCH is there, every read of another process's memory meets the fault in it: 0 for a
-# refusal, -1 for a flipped bit, or else a signal. Only the process VICTIM meets the last two, and only once.
+# The file SWITCH names a fault for reads of another process's memory, and three processes. 0 refuses
+# every read. The others strike once, as the first reads the second: -1 flips a bit, and any other
+# number is a signal for the third.
 SHIM = r"""
 #define _GNU_SOURCE
 #include <errno.h>
@@ -39,7 +40,7 @@ ssize_t process_vm_readv(pid_t owner, const struct iovec *ours, unsigned long n,
 """
 REFUSAL, FLIP = 0, -1
 
-# Nodes of one partition. The graph is so small that hand-offs go through sockets, so only parking reads memory.
+# Nodes of one partition. Hand-offs this small go through sockets, so only parking reads memory.
 HOST, GUEST = 1, 2
 WAYS = {"there": (HOST, GUEST), "back": (GUEST, HOST)}
 
@@ -85,7 +86,7 @@ def test_parked_stashes_change_no_bit_and_pass_no_cap(lab, kind, precision):
     lab.stratum("predict", job.run, lab.fresh("logits", ".npy"))
 
 
-def test_a_cap_that_would_spill_parks_instead(lab):
+def test_stages_that_cannot_keep_all_park_unasked(lab):
     folder = lab.fresh("generated")
     lab.stratum("generate", folder, "--vertices=30000", "--edges=200000", "--features=16")
     model = {"kind": "gcnii", "num_layers": 12, "hidden_channels": 256}
@@ -96,7 +97,7 @@ def test_a_cap_that_would_spill_parks_instead(lab):
     job.update(plan={"stash": None})
     assert train_watched(lab, job, kill_a_node=False)["spilled_bytes"] == 0
     stages = json.loads((job.run.folder / "plan.json").read_text())["by_stage"]
-    assert {way for it in stages for way in it["stash"]} == {"keep", "park"}
+    assert [set(it["stash"]) for it in stages[1:]] == [{"keep", "park"}] * 2
     assert job.run.history() == lab.reference(job).history()
 
 

@@ -11,9 +11,9 @@ from faults import Underway, named
 from harness import RATES, Job, Lab, grid
 from test_plans import plan_of, train_watched
 
-# The file SWITCH names a fault for reads of another process's memory, and three processes. 0 refuses
-# every read. The others strike once, as the first reads the second: -1 flips a bit, and any other
-# number is a signal for the third.
+# The file SWITCH names a fault for reads of another process's memory, and three processes.
+# 0 refuses every read. The others strike once, as the first reads the second: -1 flips a bit,
+# and any other number is a signal for the third.
 SHIM = r"""
 #define _GNU_SOURCE
 #include <errno.h>

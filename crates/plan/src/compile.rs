@@ -520,7 +520,9 @@ mod tests {
     fn a_parked_layer_takes_no_matrix_and_no_more_exchanges() {
         let first_four = |layer| if (9..13).contains(&layer) { Stash::Park } else { Stash::Keep };
         assert_eq!(needs("gcnii", 9..17, first_four), (6, 16));
-        assert_eq!(program("gcnii", 9..17, first_four).parked().owned_words, 4 * (256 + 8));
+        let parked = program("gcnii", 9..17, first_four).parked();
+        // The last one's mask stays, as the next layer reads it too.
+        assert_eq!([parked.owned_words, parked.mirror_words], [4 * 256 + 3 * 8, 3 * 8]);
         assert_eq!(program("gcnii", 0..9, |_| Stash::Park), program("gcnii", 0..9, |_| Stash::Keep));
     }
 

@@ -200,6 +200,7 @@ impl Monitor {
     /// Takes in an agent's heartbeat.
     pub fn hear(&mut self, now: Time, machine: &Machine, mut heartbeat: Heartbeat) {
         self.commit_log.extend(&heartbeat.records);
+        self.spec.hear_of_returns(machine, &heartbeat);
         if heartbeat.assignment != self.spec.id {
             // A machine that never takes the assignment up is as good as unreachable.
             if now >= self.born + FIRST_ELECTION && self.detector.last_heartbeat(machine).is_some() {
@@ -605,16 +606,23 @@ impl Monitor {
             && now >= self.born + patience
         {
             let silent = self.spec.silent(self.detector.known(), |it| self.detector.get(it).is_some());
-            let gone = if silent.len() >= self.fewest_slots() { silent } else { Vec::new() };
+            let members = self.detector.present().filter(|(_, it)| it.etcd_member == Some(true));
+            let members = Vec::from_iter(members.map(|(machine, _)| machine.clone()));
+            // Three are most of the largest etcd. With two machines, the submitter is the third member.
+            let are_most = members.len() >= self.detector.present().count().clamp(2, 3);
+            if are_most && silent.iter().all(|it| self.spec.is_gone(it)) {
+                return Some(Remedy::ConnectEtcd { machines: members });
+            }
+            let emptied =
+                self.detector.present().filter(|(machine, it)| self.spec.is_emptied(machine, it)).count();
+            let gone = if silent.len() + emptied >= self.fewest_slots() { silent } else { Vec::new() };
             return Some(if self.spec.site_etcd { Remedy::RestoreEtcd } else { Remedy::NewEtcd { gone } });
         }
         // Nothing tells machines that are lost from those that go on beyond a cut, so the very first report says so.
         let known =
             BTreeSet::from_iter(self.detector.known().chain(&self.placement).chain(&self.spec.others));
         let unheard = Vec::from_iter(
-            known
-                .into_iter()
-                .filter(|it| self.detector.unheard_for(it) >= LATE && !self.spec.gone.contains(it)),
+            known.into_iter().filter(|it| self.detector.unheard_for(it) >= LATE && !self.spec.is_gone(it)),
         );
         if !self.placement.is_empty() && self.spec.could_run_on(unheard.len()) && !self.is_led(LATE) {
             return Some(Remedy::AskElsewhere { machines: unheard.into_iter().cloned().collect() });

@@ -79,3 +79,9 @@ It asks the second question again, on 128 machines and three spares, with fewer 
 
 **It has no result.** The host that drove it was shut down, and its records were lost. The machines' budget fell by about 260 core-hours meanwhile, which left too little for a third try.
 So the second question is still open. Packed mirrors (a90611b1) and bounded communities (929892ac) answer two of the failures above, but only small tests show that they work.
+
+## The third try
+
+**The question.** Does b704d41e save an epoch of a graph with more than 2^32 edges, has that epoch the same bits on another plan, and where does the time go?
+One host cannot tell: the import's scratch files are expected to take 900 GB, and fetching and the exchange need real links.
+The smallest cluster that holds those files is 64 machines of 2 cores and 8 GB, and a submitter of 8 cores. The dataset is moved to the submitter's disk before training, so that no lost machine takes a part of it along.

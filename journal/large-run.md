@@ -85,3 +85,6 @@ So the second question is still open. Packed mirrors (a90611b1) and bounded comm
 **The question.** Does b704d41e save an epoch of a graph with more than 2^32 edges, has that epoch the same bits on another plan, and where does the time go?
 One host cannot tell: the import's scratch files are expected to take 900 GB, and fetching and the exchange need real links.
 The smallest cluster that holds those files is 64 machines of 2 cores and 8 GB, and a submitter of 8 cores. The dataset is moved to the submitter's disk before training, so that no lost machine takes a part of it along.
+
+The import took 932 s and gave 32,000,000 vertices and 4,732,420,370 edges, with the fingerprint `0a3a2f89c6b9e2b1da393b6a7f23804e5d7348933f3f2da911a86c2e4a7ed5f3`.
+One holder's server ran out of memory while the edges were written. The import began again and resumed.

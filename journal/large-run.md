@@ -88,3 +88,7 @@ The smallest cluster that holds those files is 64 machines of 2 cores and 8 GB, 
 
 The import took 932 s and gave 32,000,000 vertices and 4,732,420,370 edges, with the fingerprint `0a3a2f89c6b9e2b1da393b6a7f23804e5d7348933f3f2da911a86c2e4a7ed5f3`.
 One holder's server ran out of memory while the edges were written. The import began again and resumed.
+
+The epoch was saved on 56 machines:
+
+    {'loss': 3.492602097704411, 'seconds': 443.64833324, 'bytes_between_nodes': 557545333768, 'peak_node_bytes': 1344647168, 'weights_sha256': 'e0b183145db664910a7aab97d89299b72726386f8c61c4949b3ddfbd72664adc'}

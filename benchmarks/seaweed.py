@@ -82,11 +82,12 @@ class Seaweed(ExitStack):
     def make_bucket(self, holders: int) -> None:
         """Its volumes are made first, or SeaweedFS would write to only seven at a time.
 
-        Some room stays, as the filer's own log needs volumes too, or the master spins.
+        They take three quarters of the room, so that no disk gets far more than the mean. The rest
+        stays, as the filer's own log needs volumes too, or the master spins.
         """
         volumes = holders * VOLUMES_A_HOLDER
         self.ask("master", "dir/status", lambda it: it["Topology"]["Max"] == volumes)
-        self.ask("master", f"vol/grow?collection={BUCKET}&count={volumes * 3 // 16}")
+        self.ask("master", f"vol/grow?collection={BUCKET}&count={volumes * 3 // 8}")
         self.shell("filer", f"s3.bucket.create -name {BUCKET}")
 
     def holders(self) -> set[str]:
@@ -111,6 +112,12 @@ class Seaweed(ExitStack):
         self.start("s3", *where, "-port.iceberg=0", "-localSocket=s3.sock")
         print(f"http://{self.host}:{self.port('s3')}", flush=True)
 
+    def start_holder(self, own: str, master: str) -> None:
+        """It leaves room on the disk for the scratch files of this host's worker."""
+        self.start(
+            "volume", own, master, "-dir=.", f"-max={VOLUMES_A_HOLDER}", "-minFreeSpace=3GiB"
+        )
+
     def serve(self) -> None:
         options, master = self.options, f"-master={self.address('master')}"
         own, holders = f"-ip={self.host}", options.holders
@@ -118,7 +125,7 @@ class Seaweed(ExitStack):
             self.start("master", own, "-mdir=.", "-peers=none", f"-defaultReplication={TWO_COPIES}")
             self.start("filer", own, master)
         elif options.position <= holders:
-            self.start("volume", own, master, "-dir=.", f"-max={VOLUMES_A_HOLDER}")
+            self.start_holder(own, master)
         self.ask("filer", "")
         if options.position == 0:
             self.make_bucket(holders)
@@ -127,6 +134,9 @@ class Seaweed(ExitStack):
         self.start_gateway(filer)
         while True:
             time.sleep(3)
+            if "volume" in self.running and self.running["volume"].poll() is not None:
+                print("the volume server has ended, and starts again", file=sys.stderr, flush=True)
+                self.start_holder(own, master)
             if filer == "filer" and options.freeze and "meta.json" in self.names(filer):
                 self.copy_names(own, master)
                 self.start_gateway(filer := "copy")

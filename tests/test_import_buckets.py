@@ -359,3 +359,15 @@ def test_a_mistaken_second_leader_ends_no_other_import(lab, proxy):
         lab.stratum(*command, "--id-column=di", "--scratch", elsewhere, code=2)
     first.finish()
     assert not list(proxy.folder.glob("d/.import*"))
+
+
+def test_objects_and_their_parts_have_a_type_that_seaweedfs_does_not_compress(lab, proxy):
+    types: dict[bool, set[str | None]] = {False: set(), True: set()}
+
+    def rule(request):
+        if request.command == "PUT":
+            types["partNumber" in request.path].add(request.headers["Content-Type"])
+
+    proxy.rule = rule
+    lab.stratum(*SMALL, "s3://graphs/typed", "--share")
+    assert types == {False: {"application/x-stratum"}, True: {"application/x-stratum"}}

@@ -26,6 +26,9 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(4
 const UNSEEN_BYTES: u64 = 8 << 20;
 const LEAST_BYTES_PER_SECOND: u64 = 32 << 10;
 const SENT_CHUNK_BYTES: usize = 256 << 10;
+/// A server may compress an object that has no type, and must then unpack megabytes for each range. SeaweedFS takes
+/// `application/octet-stream` for no type when it makes a second copy.
+const CONTENT_TYPE: &str = "application/x-stratum";
 
 /// Makes a request until it is answered, or the rule gives up on it. A refusal is an answer.
 pub(crate) async fn repeated<T, F: Future<Output = Result<T, Error>>>(
@@ -120,10 +123,7 @@ impl Watched {
         let (mut head, mut body) = request.into_parts();
         let is_post = head.method == "POST";
         if head.method == "PUT" && head.headers.contains_key("content-length") {
-            // A server may compress an object that has no type, and must then unpack megabytes for each range.
-            head.headers
-                .entry("content-type")
-                .or_insert(HeaderValue::from_static("application/octet-stream"));
+            head.headers.entry("content-type").or_insert(HeaderValue::from_static(CONTENT_TYPE));
             let blocks: Vec<Bytes> = body.into_data_stream().try_collect().await?;
             let chunks =
                 blocks.iter().flat_map(|all| all.chunks(SENT_CHUNK_BYTES).map(|it| all.slice_ref(it)));

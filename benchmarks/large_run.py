@@ -9,7 +9,7 @@ and the others train or are spares. CREDENTIALS is the `credentials` of any run 
 
 Destroy a machine once the first epoch is saved. The last epoch is trained again on another plan,
 and the benchmark fails if its bits differ. The first host prints the results as lines of JSON.
-docs/halvard.md has those of its default size.
+journal/large-run.md has the fingerprint of its default graph.
 """
 
 import argparse

@@ -71,7 +71,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [all-to-all](all-to-all.md): the threads and bytes of the exchange between partitions.
 - [mirrors](mirrors.md): mirrors chosen by what they save, and sums on a third partition.
 - [planning-from-a-summary](planning-from-a-summary.md): dataset format 2, and machines that check their own parts and count a plan's edges.
-- [large-run](large-run.md): making and training a graph of over 2^32 edges on 128 machines.
+- [large-run](large-run.md): making and training a graph of over 2^32 edges, with its hashes and where the time went.
 - [racks](racks.md): relays that add up a rack's partial sums, mirrors for racks, and measuring uplinks.
 - [mirrors-at-any-size](mirrors-at-any-size.md): a search among all vertices, tolls that even partitions out, and the time of planning.
 - [fewer-bytes](fewer-bytes.md): sending fewer bytes between machines.

@@ -1,7 +1,7 @@
-# Over 2^32 edges on 128 machines
+# Over 2^32 edges on many machines
 
 **Decision.** An import deals its tasks round a ring of workers, clusters a large graph in four batches a pass, and outlives a failed removal.
-The results of the run are in [docs/halvard.md](../docs/halvard.md).
+[The third try](#the-third-try) saved an epoch of 4.73B edges, with the same bits on two plans. The table below is of the first.
 
 | `stratum generate` into SeaweedFS, seconds | 18 workers | 97 workers on 17 machines | 131 workers |
 |---|---|---|---|
@@ -86,11 +86,93 @@ So the second question is still open. Packed mirrors (a90611b1) and bounded comm
 One host cannot tell: the import's scratch files are expected to take 900 GB, and fetching and the exchange need real links.
 The smallest cluster that holds those files is 64 machines of 2 cores and 8 GB, and a submitter of 8 cores. The dataset is moved to the submitter's disk before training, so that no lost machine takes a part of it along.
 
-The import took 932 s and gave 32,000,000 vertices and 4,732,420,370 edges, with the fingerprint `0a3a2f89c6b9e2b1da393b6a7f23804e5d7348933f3f2da911a86c2e4a7ed5f3`.
-One holder's server ran out of memory while the edges were written. The import began again and resumed.
+**The answer is yes.** The epoch was saved, and a second plan gave the same bits. No machine was lost. It took 25 minutes from the first command, and 85 core-hours with the second plan.
 
-The epoch was saved on 56 machines:
+| for a later build to match | |
+|---|---|
+| the graph | `stratum generate s3://graphs/large --vertices 32000000 --edges 7040000000 --hubs 0 --features 4 --classes 32 --mixing 0.03` |
+| its edges | 4,732,420,370, which is 1.10 times 2^32 |
+| its fingerprint | `0a3a2f89c6b9e2b1da393b6a7f23804e5d7348933f3f2da911a86c2e4a7ed5f3` |
+| its seal | `046560783c3d538bced21d7e62feb3c38170d3a848e14c11733e44d5e5352ac7` |
+| the loss of epoch 1 | 3.492602097704411 |
+| its `weights_sha256` | `e0b183145db664910a7aab97d89299b72726386f8c61c4949b3ddfbd72664adc` |
 
-    {'loss': 3.492602097704411, 'seconds': 443.64833324, 'bytes_between_nodes': 557545333768, 'peak_node_bytes': 1344647168, 'weights_sha256': 'e0b183145db664910a7aab97d89299b72726386f8c61c4949b3ddfbd72664adc'}
+The hash holds only for a dataset with that fingerprint. A build that orders vertices in another way makes another dataset, so give it one that b704d41e has made.
+Every host ran `benchmarks/seaweed.py`, and that command in a loop, with `--memory 5GB --threads 2` and `--share` or `--worker`. The job was this:
 
-On 62 machines with `hub_degree = 5000` it had the same `weights_sha256`, and took 443 s.
+    model = { kind = "gcnii", num_layers = 48, hidden_channels = 16 }
+    optimizer = { kind = "adam", lr = 0.01 }
+    training = { epochs = 1, eval_every = 0, precision = "int8", trace = true }
+    plan = { partitions = 56, stages = 1, hub_degree = 20000, replan = false }
+
+    [cluster]
+    launcher = "manual"
+    listen = "SUBMITTER:9000"
+    machines = 56
+    nodes = 56
+    spares = 8
+    memory = "5GB"
+    disk = "0GB"
+    replace_after_seconds = 20
+    count_on_machines = false
+    cores = 2
+    core_gflops = 60
+    link_rate = "1Gbit/s"
+
+### Where the time went
+
+Each figure is one run, on virtual AMD EPYC machines whose speeds can differ by a factor of 2, and whose traffic passes through tunnels that use their cores.
+Every machine read `/proc` every 2 s. The shares are percentages of the cores of all 64 machines during the import, and of the 56 that trained afterwards, over the whole phase.
+*Other* is the kernel's own work and the tunnels. No phase waited for a disk for more than 1% of the time.
+
+| phase | seconds | half, 90%, last | Stratum | SeaweedFS | other | stolen | idle | GB sent | what the idle cores waited for |
+|---|---|---|---|---|---|---|---|---|---|
+| drawing edges | 98 | 82, 83, 92 | 30 | 10 | 9 | 4 | 47 | 129 | not measured |
+| checking, counting and weighing them | 95 | 94, 94, 94 | 9 | 20 | 17 | 7 | 47 | 288 | probably the store |
+| finding communities | **375** | 354, 362, 369 | 7 | 11 | 13 | 7 | 61 | **995** | probably the store, and the ends of steps |
+| ordering communities | 48 | 40, 45, 46 | 28 | 15 | 11 | 4 | 42 | 84 | uneven tasks: 24 core-s on the median machine, 49 on the busiest |
+| sorting edges | 19 | 12, 18, 18 | 6 | 29 | 12 | 6 | 47 | 36 | probably the store |
+| writing edges | **237** | 228, 235, 236 | 3 | 21 | 6 | 4 | 66 | 124 | a fault: one holder ran out of memory |
+| the summary, the tables, joining files | 59 | 45, 50, 53 | 4 | 20 | 11 | 6 | 59 | 91 | probably the store |
+| **the import** | **932** | | 9 | 16 | 11 | 6 | 58 | 1,747 | |
+| copying 21 GB to the submitter | 59 | | 0 | 1 | 2 | 3 | 94 | 21 | the submitter |
+| probing links and planning | 33 | | 3 | | 6 | 4 | 88 | 28 | the submitter, which worked for 125 core-s |
+| fetching and loading | 36 | 30, 33, 36 | 21 | | 9 | 5 | 66 | 24 | the submitter's link, at 600 MB/s |
+| forward | 236 | 236, 236, 236 | 33 | | 13 | 6 | 47 | 245 | exchanges |
+| backward | 207 | 207, 207, 207 | 36 | | 15 | 5 | 44 | 318 | exchanges |
+| the step and saving | 0.3 | | | | | | | | |
+| **the epoch** | **444** | | 35 | | 14 | 6 | 46 | 563 | |
+
+A worker does not log the end of its share, so in the import's rows a machine counts as finished when it has used 95% of its processor time in that phase.
+For fetching, the marks are when its node started. All nodes meet in every exchange, so a pass has no tail of its own, and the slow machines show as those that wait least.
+
+| | took | the limit | how it is counted |
+|---|---|---|---|
+| the import | 932 s | 89 s | Its own 11,344 core-s on 128 cores. One shuffle of 8 bytes an edge and two copies of the dataset would take 10 s at 1 Gbit/s a machine. |
+| the epoch | 444 s | 98 s | The planner's floor for the links at the stated 1 Gbit/s. The bare rate was not measured. Stratum's 17,286 core-s on 112 cores are 154 s, and 217 s with the tunnels'. |
+
+| | the first plan | the second |
+|---|---|---|
+| partitions; `hub_degree` | 56; 20,000 | 62; 5,000 |
+| mirrors; partial sums | 0.51M; 229M | 4.9M; 215M |
+| planning, with the dataset's check | 33 s | 41 s |
+| fetching: half, 90%, last | 30, 33, 36 s | 39, 43, 49 s |
+| the epoch, and as planned | 444 s, 350 s | 443 s, 307 s |
+| bytes, and as planned | 558 GB, 582 GB | 533 GB, 554 GB |
+| the fullest node, and as planned | 1.34 GB, 1.51 GB | 1.26 GB, 1.41 GB |
+| the median machine: computing, waiting | 194 s, 250 s | 171 s, 271 s |
+| the machine that waited least | 286 s, 157 s | 335 s, 107 s |
+| its cores' share that other tenants took; the median's | 12%; 5% | 35%; 5% |
+
+### What it showed
+
+- **One holder's server grew from 0.8 to 7 GB in 30 s,** and the kernel ended it. A trial on one host gives the likely cause: SeaweedFS compresses second copies, and unpacks 8 MB for each range of 330 kB.
+  All 65 workers ended after 35 s without an answer, and resumed from their loops. We started that server again by hand. [This is mended](bugs/second-copies-are-compressed.md), but not yet tried at this size.
+  `benchmarks/seaweed.py` now starts such a server again, too.
+- **The fixes of the first try work.** No community held up the others for minutes, packed mirrors were fetched in under a minute, and no holder had less than 13 GB free.
+  The store held at most 554 GB, or 117 bytes an edge. It had six volumes a holder, not three, to fill the disks evenly.
+- **Not mended: the import moves 370 bytes an edge,** and finding communities moves over half of them. SeaweedFS used 1.4 cores of the submitter, which kept its names.
+- **Not mended: a worker gives up on a holder although another has the same data.** It sees only the gateway, so only a loop round the command saves the import.
+- **Not mended: even the slowest machine waits for a quarter to a third of the epoch.** More machines with fewer bytes took no less time, as the slowest was then slower. The planner was 21% and 31% short.
+- **Not mended: narrow rows are dear.** An edge cost 38 ns a layer and pass at width 16, with all other work counted in. The planner's largest items are 133 s for edges and 104 s for partial sums' rows, whatever their width.
+- **Not tried:** a machine lost during an epoch of this size, 128 machines, Parquet, and wide features.

@@ -444,7 +444,9 @@ impl Assignment {
             slots,
             machines,
             others,
+            newcomers: Vec::new(),
             gone: Vec::new(),
+            returned: None,
             leave: None,
             reported: None,
             replace_after: subject

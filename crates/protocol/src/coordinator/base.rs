@@ -119,12 +119,14 @@ impl Coordinator {
     /// Too few processes have lived through the last save, and any disk may be old, etcd's too. Old disks agree with each other
     /// however many they are, so every machine is waited for. Only the run's log shows that none which is missing has
     /// an announced epoch. With that, and after as long as before a replacement, half are enough if the rest could not
-    /// have saved by themselves. One with an empty disk has no vote.
+    /// have saved by themselves. One that is back with an empty disk has no vote, and counts with the rest.
     fn read_enough_disks(&mut self) -> Option<()> {
         let mut unread = self.unread(|it| it.stored.is_partial);
         unread.retain(|machine| !self.departed().contains(machine));
         let voters = self.detector.present().filter(|(_, it)| it.stored.known > 0 && !it.stored.is_partial);
-        let are_most = voters.count() >= unread.len() && !self.could_save(unread.len());
+        let emptied =
+            self.detector.present().filter(|(machine, it)| self.spec.is_emptied(machine, it)).count();
+        let are_most = voters.count() >= unread.len() && !self.could_save(unread.len() + emptied);
         let has_waited = self.now >= self.born + self.spec.replace_after.unwrap_or(REPLACE_AFTER);
         let has_log = self.has_log();
         if unread.is_empty() || (has_log && are_most && has_waited) {
@@ -249,13 +251,14 @@ impl Coordinator {
     /// The machines that are absent, and those that are here but `cannot_read`, unless the user has given them up.
     fn unread(&self, cannot_read: impl Fn(&Heartbeat) -> bool) -> BTreeSet<Machine> {
         let failing = self.detector.present().filter(|(_, it)| cannot_read(it)).map(|(machine, _)| machine);
-        failing.filter(|machine| !self.is_gone(machine)).chain(self.absent()).cloned().collect()
+        failing.filter(|machine| !self.spec.is_gone(machine)).chain(self.absent()).cloned().collect()
     }
 
     /// The machines that have ever been of the run, are silent, and were not named as gone.
     pub(super) fn absent(&self) -> impl Iterator<Item = &Machine> {
         let named = [&self.run.placement, &self.spec.machines, &self.spec.others].into_iter().flatten();
-        let known = BTreeSet::from_iter(named.chain(self.departed()).chain(self.heard()));
+        let known =
+            BTreeSet::from_iter(named.chain(&self.run.returned).chain(self.departed()).chain(self.heard()));
         known.into_iter().filter(|machine| self.is_absent(machine))
     }
 
@@ -273,21 +276,8 @@ impl Coordinator {
     fn is_absent(&self, machine: &Machine) -> bool {
         match self.detector.last_heartbeat(machine) {
             Some(_) => self.detector.get(machine).is_none(),
-            None => !self.is_gone(machine),
+            None => !self.spec.is_gone(machine),
         }
-    }
-
-    /// Whether the user has named a machine as gone, and it has had no part in the run since.
-    fn is_gone(&self, machine: &Machine) -> bool {
-        let is_back = |first: Epoch| {
-            self.run.placement.contains(machine)
-                || self.commit_log.since(first).iter().any(|record| record.machines.contains(machine))
-        };
-        self.spec.gone.contains(machine) && !self.first_own().is_some_and(is_back)
-    }
-
-    pub(super) fn first_own(&self) -> Option<Epoch> {
-        self.own_generation()?.first_own
     }
 
     pub(super) fn own_generation(&self) -> Option<&Generation> {
@@ -381,15 +371,16 @@ fn empty_spares_outvote_witnesses_unless_those_are_several_and_etcd_bears_them_o
     assert_eq!([is_believed("a b", 5), is_believed("a b", 4), is_believed("a", 5)], [true, false, false]);
 }
 
-/// A known issue. With the silent machine they were enough to save, and nothing tells them from new ones.
+/// With the silent machine they were enough to save.
 #[test]
-#[should_panic(expected = "it goes on without c")]
 fn a_silent_machine_is_waited_for_if_its_companions_have_come_back_empty() {
-    let goes_on = |emptied: &[&str]| {
+    let goes_on = |emptied: &[&str], newcomers: &[&str]| {
         let names = |names: &str| Vec::from_iter(names.split(' ').map(Machine::from));
         let (machines, others, goal) = (names("a b c"), names("d e"), Goal::Train(Default::default()));
         let slots = vec![Vec::new(); 3];
-        let spec = crate::RunSpec { goal, slots, machines, others, copies: 2, ..Default::default() };
+        let newcomers = newcomers.iter().map(|&it| it.into()).collect();
+        let spec =
+            crate::RunSpec { goal, slots, machines, others, newcomers, copies: 2, ..Default::default() };
         let mut coordinator = Coordinator::new(crate::Time::ZERO, "a".into(), 1, spec);
         coordinator.now = REPLACE_AFTER;
         let stored = crate::Stored { known: 5, ..Default::default() };
@@ -398,6 +389,7 @@ fn a_silent_machine_is_waited_for_if_its_companions_have_come_back_empty() {
         emptied.iter().for_each(|&it| coordinator.hear(REPLACE_AFTER, &it.into(), Heartbeat::default()));
         coordinator.read_enough_disks().is_some()
     };
-    assert!(!goes_on(&[]), "three silent machines are waited for");
-    assert!(!goes_on(&["d", "e"]), "it goes on without c");
+    assert!(!goes_on(&[], &[]), "three silent machines are waited for");
+    assert!(!goes_on(&["d", "e"], &[]), "it goes on without c");
+    assert!(goes_on(&["d", "e"], &["d", "e"]), "new machines have saved nothing");
 }

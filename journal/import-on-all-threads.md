@@ -3,19 +3,29 @@
 **Decision.** Tasks read the tables of vertices, and do all that needs no earlier row. What does need one is listed as a few *findings*, which every
 process goes through in order. The map of ids is filled on all threads, and so are the passes between steps. Without `--memory`, buffers and threads follow the machine.
 
-| 5M vertices and 150M edges in Parquet parts, seconds on one thread between steps | with the passes on all threads | and with vertices read by tasks |
+| 5M vertices and 150M edges in 64 Parquet parts, 32 quiet cores, seconds | b704d41e | now |
+|---|---|---|
+| reading vertices | 1.6 | 0.4 |
+| reading, checking and weighing edges | 3.8 | 1.8 |
+| the first clustering | 7.9 | 6.8 |
+| ordering each community | 9.5 | 2.5 |
+| writing and syncing | 3.9 | 2.3 |
+| **all: the median, and the range of three runs in turns** | **27.1** (26.7 to 29.3) | **13.8** (13.6 to 14.2) |
+| core-seconds | 240 | 217 |
+| between steps, which every worker spends | not timed | 2.12 to 2.18, or **0.43 µs a vertex** |
+| of which in the first clustering | | 1.39 to 1.47, or 0.29 µs |
+
+The phases are those of the median run. Ids are random 64-bit integers, a vertex has 4 features, and the fingerprints are the same. At today's cost the cores need 6.8 s. Most of the gain in
+ordering communities should be from the larger tasks and an arena of `malloc` for each thread, but those were not timed apart.
+
+| the same import on 4 busy cores: seconds of the program's own thread between steps, one run each | with the passes on all threads | and with vertices read by tasks |
 |---|---|---|
 | ids, labels and splits | 3.29 | 0.08 |
-| the first clustering, which is unchanged but for how it cuts tasks | 1.88 | 1.38 |
-| removing scratch files, the summary and all else | 1.10 | 0.44 |
-| **all** | **6.27** | **1.90** |
+| the first clustering | 1.88 | 1.38 |
+| removing scratch files, which the second column does on all threads, and all else | 1.10 | 0.44 |
 | µs a vertex | 1.25 | 0.38 |
-| the same without the first clustering | 0.88 | 0.10 |
 
-b704d41e took 1.35 to 1.7 µs a vertex, in wall time on another processor. The table has the processor time of the thread that runs the program, outside its steps, with `--threads 32` on 4 busy cores.
-So it includes that thread's share of the parallel passes, and what only a leader does. Each column is one run, and a second run of the last gave 1.73 s.
-
-BENCH
+b704d41e took 1.35 to 1.7 µs a vertex between steps, on another crowded processor.
 
 ## The problem
 
@@ -46,12 +56,14 @@ The rules for tables are written for one row after another, and datasets and mes
 - **Sizes.** A shared import without a cap has tasks of up to 32 MB, which a worker with 2 GB for each thread can run on all of them. With `--machines`, a step gets three tasks for each thread, down to that size.
   Neither was timed on several hosts.
 
-Several hundred random tables were imported by b704d41e and by this build: alone, under a cap, and with a worker. They had text ids, repeats, unknown ends, kinds, pairs and twelve sorts of label,
-and over half were refused. All files, warnings and errors were the same.
+340 random tables were imported by b704d41e and by this build: alone, under a cap, and with a worker. They had text ids, repeats, unknown ends, kinds, pairs and twelve sorts of label,
+and over half were refused. All files, warnings and errors were the same, but for three tables that a cap of 30 MB refused. One of those took 28 MB before and 30 MB now.
 
 ## What is left
 
 - The first clustering applies all moves on one thread, and waits for all threads 920 times in this import.
 - Every process numbers new ends on one thread, and labels that are text and mostly differ.
+- One file of text is one task, where its reading and its numbering had a thread each. With names for labels, 2M rows take 2.1 s as before. With measurements and no `--task`,
+  which every process goes through again, they take 2.5 to 3.0 s for 1.4 to 2.5. Remembering those cells too made it 3.6 to 4.5 s.
 - Every process reads all pairs, and with a drawn split of pairs all edges.
 - The leader hashes `ids.txt` on one thread, at 0.02 µs a vertex.

@@ -22,6 +22,9 @@ const MOST_LISTED: u64 = 1 << 16;
 /// What it takes to know a text, besides two copies of it.
 const BYTES_PER_TEXT: u64 = 128;
 
+/// A fraction that is saved at this length is a measurement, and not worth remembering.
+const LONG_NUMBER_BYTES: usize = 12;
+
 /// Where a row's labels are.
 #[derive(Clone, Copy)]
 pub(super) enum Code {
@@ -233,7 +236,9 @@ impl Texts {
     fn place_of(&mut self, cell: Cell, is_left_out: bool, findings: &mut Findings) -> Result<u64> {
         self.saved.clear();
         postcard::to_io(&(SavedCell::of(cell), is_left_out), &mut self.saved)?;
-        if let Some(&at) = self.places.get(&self.saved) {
+        let may_repeat =
+            self.saved.len() < LONG_NUMBER_BYTES || cell.number().is_none_or(|it| it.fract() == 0.0);
+        if may_repeat && let Some(&at) = self.places.get(&self.saved) {
             self.repeated.extend((self.all[at].repeats == 0).then_some(at));
             self.all[at].repeats += 1;
             return Ok(self.all[at].listed_as);
@@ -246,9 +251,11 @@ impl Texts {
             self.all.clear();
         }
         findings.add(Finding::Label { saved: &self.saved, rows: 1 })?;
-        self.places.insert(self.saved.clone(), self.all.len());
-        self.all.push(Text { saved: self.saved.clone(), listed_as: self.listed, repeats: 0 });
-        self.held_bytes += BYTES_PER_TEXT + 2 * self.saved.len() as u64;
+        if may_repeat {
+            self.places.insert(self.saved.clone(), self.all.len());
+            self.all.push(Text { saved: self.saved.clone(), listed_as: self.listed, repeats: 0 });
+            self.held_bytes += BYTES_PER_TEXT + 2 * self.saved.len() as u64;
+        }
         self.listed += 1;
         Ok(self.listed - 1)
     }

@@ -10,9 +10,12 @@ import psutil
 import pytest
 
 import graphs
-from faults import Underway, status
+from faults import Underway, await_status, status
 from harness import grid, wait_until
 from sites import MANUAL, Site
+from test_hindered_nodes import drop_calls_to, needs_nftables
+from test_passes import end, job_by_hand, join
+from test_unknown_newcomers import await_copies, newest_copy
 
 
 def test_members_are_started_again_when_most_of_them_are_frozen(lab):
@@ -22,6 +25,27 @@ def test_members_are_started_again_when_most_of_them_are_frozen(lab):
         os.kill(pid, signal.SIGSTOP)
     site.underway.await_recovery(before)
     site.underway.conclude()
+
+
+def test_members_call_each_other_past_a_web_proxy(isolated):
+    """Go uses no proxy for loopback, so the machines have another address."""
+    isolated.environment |= dict.fromkeys(["https_proxy", "HTTPS_PROXY"], "http://127.0.0.1:9")
+    isolated.environment |= dict.fromkeys(["no_proxy", "NO_PROXY"], "")
+    train = isolated.start("train", job := job_by_hand(isolated, 3))
+    join(isolated, job, train, "abc", "--advertise", "10.0.0.1")
+    train.finish()
+
+
+@needs_nftables
+def test_no_new_etcd_is_advised_while_a_firewall_parts_its_living_members(isolated):
+    site = Site(lab := isolated)
+    words = [it for pid in site.underway.pids("etcd") for it in psutil.Process(pid).cmdline()]
+    drop_calls_to(lab, [it for it in words if it.startswith("--listen-peer-urls")])
+    stall = site.await_need("etcd has no quorum")
+    assert stall["remedies"] == [{"kind": "connect_etcd", "machines": ["a", "b", "c"]}]
+    lab.run("nft", "delete table inet cut")
+    site.underway.save_more(20)
+    assert not any("--new-etcd" in it["reason"] for it in site.run.events("stalled"))
 
 
 def test_status_waits_for_the_election_that_a_newcomer_waits_for(lab):
@@ -113,6 +137,67 @@ def test_machines_that_were_named_as_gone_need_not_be_named_again(lab):
     site.underway.save_more(30)
 
 
+def restart(site: Site, names: str, address: str) -> None:
+    site.agents |= {name: site.join(name, address) for name in names}
+    for agent in map(site.agents.get, names):
+        agent.wait_for("its port", lambda it=agent: "listens at" in it.log.read_text())
+
+
+def replace_with_notice(site: Site, old: str, new: str) -> None:
+    site.agents[old].terminate()
+    site.agents[old].finish()
+    await_copies(site, new, 50)
+
+
+def test_a_new_etcd_waits_for_a_machine_whose_companions_are_back_with_empty_disks(lab):
+    site = Site(lab, copies=3)
+    detach(site)
+    await_spares(site, "d", address := site.agent_address("c"))
+    replace_with_notice(site, "a", "d")
+    await_spares(site, "e", address)
+    replace_with_notice(site, "b", "e")
+    end(site.agents["c"])
+    for name in "de":
+        site.destroy(name)
+    latest = newest_copy(site, "c")
+    restart(site, "a", address)
+    restart(site, "bde", site.agent_address("a"))
+
+    train = lab.start("train", site.underway.job, "--new-etcd")
+    wait_until("a verdict", lambda: train.poll() or any(lab.folder.glob("d/*/epochs/*")))
+    assert train.poll() == 2, "it goes on without c"
+    assert "add `--gone c`" in train.log.read_text()
+
+    restart(site, "c", site.agent_address("a"))
+    site.underway = Underway(lab, site.underway.job, "--new-etcd")
+    site.underway.wait_for("later epochs", lambda: site.run.latest_epoch() > latest)
+
+
+def test_machines_named_as_gone_are_missed_again_once_they_have_been_back(lab):
+    """No record names the spare, as when the others have left before it took over."""
+    site = Site(lab)
+    await_spares(site, "d", site.address)
+    site.underway.save_more(30)
+    detach(site)
+    end(site.agents["d"])
+    site.underway = Underway(lab, site.underway.job, "--new-etcd", "--gone", "d")
+    site.underway.save_more(30)
+    detach(site)
+    restart(site, "d", site.agent_address("a"))
+    goal = status(lab, site.run)["epoch"] + 30
+    wait_until(
+        "its records", lambda: f'"epoch":{goal},' in next(lab.folder.glob("d/*/ledger")).read_text()
+    )
+    await_status(lab, goal + 30, site.run)
+    end(*site.agents.values())
+
+    # With no etcd, no coordinator speaks for them.
+    for name in "abc":
+        shutil.rmtree(next(lab.folder.glob(f"{name}/*/etcd")))
+    restart(site, "abc", site.address)
+    assert "d cannot be reached" in lab.stratum("status", site.run, code=1).stderr
+
+
 def test_a_stopped_run_does_not_resume_beside_machines_that_may_be_training_it(lab):
     site = Site(lab)
     site.underway.interrupt()
@@ -132,12 +217,7 @@ def test_a_newcomer_takes_the_place_of_a_silent_machine_with_no_command(lab):
     detach(site)
     suspend(site, "c")
     await_spares(site, "d", site.agent_address("a"))
-
-    def latest() -> int:
-        return max((int(it.name) for it in lab.folder.glob("d/*/epochs/*")), default=0)
-
-    goal = wait_until("its first copy", latest) + 50
-    wait_until("more epochs", lambda: latest() >= goal)
+    await_copies(site, "d", 50)
 
 
 @pytest.mark.xfail(

@@ -26,8 +26,9 @@ demo: $(BIN)/stratum
 check:
 	@$(MAKE) $(SIDE_BY_SIDE) lint check-rust check-python
 
+# The node's random grids take minutes in full, so this tries two of each kind.
 check-rust:
-	$(PYTHON) tests/cargo_test.py kernels model plan wire node
+	STRATUM_RANDOM_GRIDS=$(or $(STRATUM_RANDOM_GRIDS),2) $(PYTHON) tests/cargo_test.py kernels model plan wire node
 
 check-python: quick $(VENV)/test.installed
 	STRATUM_BIN=$(abspath target/quick/stratum) $(BIN)/pytest -n auto --quiet \

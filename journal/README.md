@@ -130,6 +130,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 ## Running and checking it
 
 - [packaging](packaging.md): one `pip install` with etcd inside, and a portable wheel.
+- [developers-loop](developers-loop.md): a quick build, a short check, and all tests on all cores.
 - [launchers](launchers.md): Ray and Slurm, which only start agents.
 - [real-machines](real-machines.md): power losses and partitions on separate machines.
 - [audit](audit.md): the independent audit's method and findings.

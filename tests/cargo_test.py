@@ -31,7 +31,7 @@ class Program(NamedTuple):
 
 
 def build() -> list[Program]:
-    command = ["nice", *CARGO_TEST, "--no-run", "--message-format=json-render-diagnostics"]
+    command = [*CARGO_TEST, "--no-run", "--message-format=json-render-diagnostics"]
     done = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True)
     if done.returncode:
         sys.exit(done.returncode)

@@ -26,7 +26,8 @@ const BAR_LENGTH: u64 = 1000;
 #[command(override_usage = "stratum import [OPTIONS] [SOURCE]... <DATASET>")]
 pub struct Args {
     /// SOURCE is a folder of .npy files or one .npz, with edge_index, x, y and train_mask, and optionally val_mask,
-    /// test_mask, edge_weight and edge_type; for link prediction, train_edge_index replaces y and the masks.
+    /// test_mask, edge_weight and edge_type; for link prediction, train_edge_index replaces y and the masks, and
+    /// train_edge_label may mark negatives with 0.
     /// Or an OGB folder. Or, with --edges, a table of vertices, or KIND=FILE for each kind of vertex.
     /// Without one, the ends of the edges are the vertices. DATASET is the folder to make, in which an earlier dataset is
     /// replaced, or a new s3://bucket/prefix.
@@ -74,7 +75,8 @@ struct Columns {
     /// The vertices' unique ids.
     #[arg(long, default_value = "id", requires = "edges")]
     id_column: String,
-    /// Class names, numbers or lists of numbers; empty where unknown. Repeat it for several labels.
+    /// Class names, numbers or lists of numbers; empty where unknown. Repeat it for several labels. In a table of
+    /// pairs, 1 for a true pair and 0 for a measured negative, which is left out.
     #[arg(long, default_value = "label", requires = "edges")]
     label_column: Vec<String>,
     /// Says train, val, test or nothing.
@@ -257,12 +259,13 @@ enum TaskName {
 
 /// What making a dataset may use. None of it changes the dataset.
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("shared").multiple(true))]
 pub struct Limits {
     /// The most threads to use [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
     /// The most memory to use. A graph with too many vertices for it is refused. One that may just fit is tried, and
-    /// is stopped once it nears the cap [default: 2GB, and more if the vertices need it]
+    /// is stopped once it nears the cap [default: what the vertices need, and a share of what is free]
     #[arg(long)]
     memory: Option<ByteSize>,
     /// A folder for this host's scratch files. What workers share is always beside the dataset [default: there too, or
@@ -273,16 +276,16 @@ pub struct Limits {
     #[arg(long)]
     replace: bool,
     /// Let workers on other hosts join in. They must see the source and the dataset's folder or bucket.
-    #[arg(long)]
+    #[arg(long, group = "shared")]
     share: bool,
     /// Be a worker for the same command with --share.
-    #[arg(long)]
+    #[arg(long, group = "shared")]
     worker: bool,
     /// Share the work, and start workers with this scheduler.
-    #[arg(long, requires = "machines")]
+    #[arg(long, requires = "machines", group = "shared")]
     launcher: Option<Launcher>,
-    /// How many machines the launcher asks for.
-    #[arg(long, requires = "launcher", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    /// How many machines the launcher asks for, or how many workers --share should expect.
+    #[arg(long, requires = "shared", value_parser = clap::value_parser!(u32).range(1..=1000))]
     machines: Option<u32>,
 }
 
@@ -381,13 +384,16 @@ pub fn make_dataset(
         bar.set_position((done * BAR_LENGTH as f64) as u64);
         Ok(())
     };
-    let (usual, seal) = (Options::default(), std::sync::OnceLock::new());
+    let seal = std::sync::OnceLock::new();
     let workers = limits.start_workers()?;
     let made = make(
         &folder,
         Options {
             threads: limits.threads,
-            memory_bytes: limits.memory.map_or(usual.memory_bytes, |it| it.0),
+            memory_bytes: limits
+                .memory
+                .map_or_else(|| Options::memory_within(stratum_planner::available_memory_bytes()), |it| it.0),
+            workers: limits.machines.unwrap_or(0),
             is_memory_a_cap: limits.memory.is_some(),
             progress: Some(&show),
             seal: Some(&seal),
@@ -395,7 +401,7 @@ pub fn make_dataset(
             sharing,
             bucket: upload.as_ref().map(|it| it as &dyn Prefix),
             replace: limits.replace,
-            ..usual
+            ..Options::default()
         },
     );
     bar.finish_and_clear();

@@ -71,7 +71,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [all-to-all](all-to-all.md): the threads and bytes of the exchange between partitions.
 - [mirrors](mirrors.md): mirrors chosen by what they save, and sums on a third partition.
 - [planning-from-a-summary](planning-from-a-summary.md): dataset format 2, and machines that check their own parts and count a plan's edges.
-- [large-run](large-run.md): making and training a graph of over 2^32 edges on 128 machines.
+- [large-run](large-run.md): making and training a graph of over 2^32 edges, with its hashes and where the time went.
 - [racks](racks.md): relays that add up a rack's partial sums, mirrors for racks, and measuring uplinks.
 - [mirrors-at-any-size](mirrors-at-any-size.md): a search among all vertices, tolls that even partitions out, and the time of planning.
 - [fewer-bytes](fewer-bytes.md): sending fewer bytes between machines.
@@ -82,6 +82,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [first-round-of-speed](first-round-of-speed.md): the fused passes, the flow, the codes and the mirrors, timed together on a quiet host and on 11 machines.
 - [gathers-at-full-size](gathers-at-full-size.md): a profile of the whole job, the floor of the gathers, and prefetching and threads that gave nothing.
 - [second-round-of-speed](second-round-of-speed.md): passes, scales and hand-offs, timed together on a quiet host.
+- [parking](parking.md): stashes that wait in the idle stage before, which makes room for references and mirrors.
 - [memory-is-the-limit](memory-is-the-limit.md): what holds 32 cores back, and sums in bands and sweeps, which move fewer bytes.
 - [cache-sets](cache-sets.md): binning shares in whole registers, a skewed matrix that showed no gain, and a large node's serial parts.
 - [against-the-release](against-the-release.md): the main job against two earlier builds and PyG, and one node from 1 to 32 cores.
@@ -132,6 +133,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 ## Running and checking it
 
 - [packaging](packaging.md): one `pip install` with etcd inside, and a portable wheel.
+- [developers-loop](developers-loop.md): a quick build, a short check, and all tests on all cores.
 - [launchers](launchers.md): Ray and Slurm, which only start agents.
 - [real-machines](real-machines.md): power losses and partitions on separate machines.
 - [audit](audit.md): the independent audit's method and findings.

@@ -575,3 +575,7 @@ Those that are still open are also in the [known issues](../../README.md#known-i
 - [S3: Pairs that were labelled 0 became true pairs](measured-negatives-become-pairs.md)
 - [S4: New partners were edges already](partners-are-edges.md)
 - [S5: The tracer crashed on lazy objects](tracer-crashes-on-lazy-objects.md)
+
+## The large run
+
+- [SeaweedFS compressed second copies, and ran out of memory](second-copies-are-compressed.md)

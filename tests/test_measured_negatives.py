@@ -163,3 +163,26 @@ def test_a_dataset_that_took_them_for_true_is_not_replaced_unasked(lab):
     (dataset / "names.json").write_text(json.dumps(names | {"revision": 1}))
     with pytest.raises(BadInputError, match="cannot make it again"):
         of_archive(arrays(labels=TRUE), dataset)
+
+
+@pytest.mark.parametrize(
+    "marks",
+    [("1", "0", "1.0", "0.0"), ("yes", "no", "Yes", "No"), ("1", "0", "unknown", "pending")],
+)
+def test_a_column_of_another_name_is_refused_in_mixed_spellings_too(lab, marks):
+    with pytest.raises(BadInputError, match="may mark measured negatives"):
+        screen(lab, {"hit": np.resize(marks, 200)})
+
+
+def test_no_advice_for_a_label_of_edges_makes_true_pairs_of_the_negatives(lab):
+    edges = table(lab, ends(EDGES) | {"label": np.resize(["physical", "genetic"], 200)})
+    pairs = table(lab, ends(PAIRS) | {"split": SPLITS, "label": TRUE * 1})
+    with pytest.raises(BadInputError, match="give this column another name") as refusal:
+        Dataset.from_tables(None, edges, lab.fresh("data"), pairs=pairs)
+    assert "ignore_column" not in str(refusal.value)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="counts look the same")
+def test_a_score_whose_zeros_are_negatives_is_refused(lab):
+    with pytest.raises(BadInputError, match="may mark measured negatives"):
+        screen(lab, {"score": TRUE * np.linspace(0.5, 1, 200)})

@@ -76,3 +76,18 @@ def test_an_edge_between_two_kinds_counts_under_its_reverses_name(lab, decoder):
     asked, genes = [(f"drug:{it}", kind) for it in NUMBERS], [f"gene:{it}" for it in NUMBERS]
     wanted = links(np.hstack([EDGES[::-1, :60], PAIRS]), kind, names=("drug:{}", "gene:{}"))
     assert left_out(lab, dataset, asked, genes, decoder=decoder) == wanted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="resumed runs need the same scores")
+def test_an_edge_does_not_count_against_an_answers_rank(lab):
+    """Each vertex has an edge to all others but its partner, so only itself can come first."""
+    pairs, ends = np.arange(COUNT).reshape(-1, 2).T, np.indices((COUNT, COUNT)).reshape(2, -1)
+    graph = {
+        "edge_index": ends[:, ends[0] // 2 != ends[1] // 2],
+        "x": RANDOM.normal(size=(COUNT, 8)),
+    }
+    splits = {"train_edge_index": pairs[:, :5], "val_edge_index": pairs[:, 5:]}
+    dataset = stratum.Dataset.from_arrays(lab.fresh("d"), **graph, **splits)
+    training = stratum.Training(epochs=1, eval_every=1)
+    run = stratum.Job(dataset, lab.fresh("run"), stratum.GCN(1, 8), training=training).train()
+    assert run.history[-1].val_scores["mrr"] >= 0.5

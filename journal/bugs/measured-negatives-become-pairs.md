@@ -12,3 +12,6 @@ A list of names for the column would miss `interacts` and `hit`. So an unused co
 A score with many values and some zeros is still only warned of, since counts and years look the same. The unused columns are read in the same pass, as a table may be a pipe.
 
 Import's revision is now 2, so that a dataset which took negatives for true is not replaced under its runs. **Test:** `tests/test_measured_negatives.py`.
+
+At first `1`, `1.0`, `0` and `0.0` counted as four values, and so passed. Values are now counted in one spelling, and words apart from numbers.
+The refusal of an edge table's own `label` also advised `--ignore-column`, which drops the pairs' labels too. It now advises another name.

@@ -20,4 +20,11 @@
 
 The same search finds an epoch that the user has loaded into a module, or saved again.
 
-**Left:** a part of a `state_dict`, or one whose run is elsewhere, has no names and is taken by position. **Test:** `tests/oracle/test_weights_by_name.py`.
+A second look found three gaps:
+
+- **Weights that leave their module,** by `load_state_dict` or as a shared parameter, lost their mark. The process now remembers a digest of each weight that it reads from a run.
+  The match is exact, because a module that a seed draws again correlates with the one that was trained from that seed.
+- **Several label columns** had no names. They get a file of their own, whose digest reaches exports, backups and parts as the others do. That changes such a dataset's seal, and not its fingerprint.
+- **`columns.json` was compared whole,** so weights on one relation, or another order of relations, had an encoder refused. Vertices and edges now have a digest each.
+
+**Left:** a part of a file that torch has read, or a whole one whose run is elsewhere, has no names and is taken by position. **Test:** `tests/oracle/test_weights_by_name.py`.

@@ -17,6 +17,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from stratum._command import PathLike, execute, flags
+from stratum._origins import remember
 from stratum._paths import is_url, local, located
 from stratum.dataset import Dataset, hidden_pairs
 from stratum.errors import BadInputError, StratumError
@@ -170,7 +171,10 @@ class Run:
         with tempfile.TemporaryDirectory() as folder:
             self.export(out := Path(folder, "weights.safetensors"), epoch)
             with safetensors.safe_open(out, "np") as file:
-                return safetensors.numpy.load_file(out), file.metadata()["stratum"]
+                weights, origin = safetensors.numpy.load_file(out), file.metadata()["stratum"]
+        # A seed draws the first weights again for any dataset.
+        remember({} if epoch == 0 else weights, origin)
+        return weights, origin
 
     def to_pyg(
         self,

@@ -106,3 +106,14 @@ def test_a_count_within_one_is_still_found(imported, tmp_path, make):
     with pytest.raises(stratum.UnsupportedOperationError, match=f"{name}` changes between calls"):
         job.plan()
     assert not calls
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="a list is searched as lists are")
+def test_a_list_that_loads_itself_is_not_asked_to(imported, tmp_path):
+    class Remote(list):
+        def __iter__(self):
+            raise ConnectionError
+
+    dataset, rows, training = imported("messy")[1], Remote(), stratum.Training(epochs=1)
+    job = stratum.Job(dataset, tmp_path / "run", GCNConv(FEATURES, CLASSES), training=training)
+    assert len(job.train(progress=False, on_epoch=lambda it: rows).history) == 1

@@ -257,3 +257,128 @@ def test_a_table_and_a_decoder_of_ones_own_keep_their_names(lab):
         trained(lab, imported(genes=range(1, 41)), module)
     with pytest.raises(BadInputError, match=r"its types of pair \(types.weight\)\. "):
         trained(lab, imported(relations=("blocks", "binds")), module)
+
+
+def test_weights_that_this_process_has_read_keep_their_names_in_any_module(lab):
+    far = stratum.Job(week(lab), lab.folder / "far/run", Net(), training=ONCE)
+    run, other = far.reference(far.run), week(lab, "classes")
+    whole, head, shared = Net(), Net(), Net()
+    whole.load_state_dict({name: torch.tensor(it) for name, it in run.weights().items()})
+    head.head.load_state_dict(run.to_pyg().head.state_dict())
+    shared.head.weight = run.to_pyg().head.weight
+    for module in (whole, head, shared):
+        trained(lab, week(lab, "edges"), module)
+        with pytest.raises(BadInputError, match=r"its classes \(head.weight"):
+            trained(lab, other, module)
+    whole.head.reset_parameters()
+    trained(lab, other, whole)
+
+
+def test_what_a_seed_draws_again_is_not_a_runs(lab):
+    def seeded():
+        torch.manual_seed(5)
+        (module := Net()).first.requires_grad_(False)
+        return module
+
+    run = trained(lab, week(lab), seeded())
+    run.weights(), run.weights(0)
+    trained(lab, week(lab, "columns"), seeded())
+
+
+def test_a_run_resumes_whether_or_not_its_process_knows_the_weights(lab, monkeypatch):
+    (module := Net()).head.load_state_dict(
+        trained(lab, week(lab), Net()).to_pyg().head.state_dict()
+    )
+    (begun := job(lab, week(lab, "edges"), module)).train(progress=False)
+    monkeypatch.setattr("stratum._origins._origins", {})
+    longer = replace(begun, training=stratum.Training(epochs=2)).train(progress=False)
+    assert len(longer.history) == 2
+    assert longer.to_pyg().state_dict().keys() == module.state_dict().keys()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="torch's files have no names")
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_weights_that_torch_has_read_from_a_file_keep_their_names(lab, is_whole):
+    first = job(lab, week(lab), Net())
+    run, module = first.reference(lab.folder / "far/run" if is_whole else first.run), Net()
+    weights = safetensors.torch.load_file(exported(lab, run))
+    wanted = {name: it for name, it in weights.items() if is_whole or name.startswith("head")}
+    module.load_state_dict(wanted, strict=False)
+    with pytest.raises(BadInputError, match="its classes"):
+        trained(lab, week(lab, "classes"), module)
+
+
+def diagnosed(lab, columns, step=7):
+    rows = [(f"p{at}", *X[at], at % 2, int(at % 3 == 0), "train") for at in range(COUNT)]
+    edges = table(
+        lab, "source target", [(f"p{at}", f"p{(at + step) % COUNT}") for at in range(COUNT)]
+    )
+    vertices = table(lab, "id mass size flu gout split", rows)
+    return stratum.Dataset.from_tables(
+        vertices, edges, lab.fresh("data"), label_column=columns, task="multi-label"
+    )
+
+
+def test_several_columns_of_labels_keep_their_order(lab):
+    run = job(lab, diagnosed(lab, ["flu", "gout"]), model := stratum.GCN(1, 8)).train(
+        progress=False
+    )
+    model, swapped = (
+        replace(model, initial_weights=exported(lab, run)),
+        diagnosed(lab, ["gout", "flu"]),
+    )
+    trained(lab, diagnosed(lab, ["flu", "gout"], step=5), model)
+    with pytest.raises(BadInputError, match=r"its classes \(head.weight, head.bias\)"):
+        trained(lab, swapped, model)
+    with pytest.warns(stratum.StratumWarning, match="other columns of labels"):
+        run.predict(new_graph=swapped)
+
+
+def test_a_module_that_reads_labels_refuses_a_new_graph_with_their_columns_swapped(lab):
+    class Reader(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.conv = pyg.GCNConv(2, 2, add_self_loops=False)
+
+        def forward(self, edge_index, y, train_mask):
+            return self.conv(y * train_mask[:, None], edge_index)
+
+    run = job(lab, diagnosed(lab, ["flu", "gout"]), Reader()).train(progress=False)
+    with pytest.raises(BadInputError, match="reads labels, .* other columns of labels"):
+        run.predict(new_graph=diagnosed(lab, ["gout", "flu"]))
+
+
+def kinds(lab, order="ab", relations="rs", weighted=False):
+    data, rows = HeteroData(), torch.arange(30)
+    for kind in order:
+        data[kind].x = torch.tensor(X[:30] if kind == "a" else X[30:60]).float()
+    data["a"].y, data["a"].train_mask = rows % 3, rows >= 0
+    for name in relations:
+        data["b", name, "a"].edge_index = torch.stack([rows, (rows + ord(name)) % 30])
+    if weighted:
+        data["b", "r", "a"].edge_weight = rows + 1.0
+    return stratum.Dataset.from_pyg(data, lab.fresh("data"))
+
+
+def test_columns_of_features_do_not_depend_on_the_edges(lab):
+    run = trained(lab, kinds(lab), model := stratum.SAGE(1, 8))
+    model = replace(model, initial_weights=exported(lab, run))
+    trained(lab, kinds(lab, weighted=True), model)
+    trained(lab, kinds(lab, relations="sr"), model)
+    with pytest.raises(BadInputError, match=r"its columns of features \(encoder.weight\)"):
+        trained(lab, kinds(lab, order="ba"), model)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BadInputError, reason="it might go by the dictionary's order"
+)
+def test_a_module_that_looks_relations_up_by_name_takes_them_in_any_order(lab):
+    class ByName(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.conv = pyg.HeteroConv({("b", it, "a"): pyg.SAGEConv((2, 2), 3) for it in "rs"})
+
+        def forward(self, x_dict, edge_index_dict):
+            return self.conv(x_dict, edge_index_dict)["a"]
+
+    trained(lab, kinds(lab, relations="sr"), trained(lab, kinds(lab), ByName()).to_pyg())

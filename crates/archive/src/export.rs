@@ -47,7 +47,12 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
         Some(assignment) => assignment.subject.model.aliases.clone(),
         None => archive.folder.read(ALIASES)?.unwrap_or_default(),
     };
-    let origin = origin_of(&archive.folder, archive.assignment.as_ref().map(|it| &it.subject));
+    let subject = archive.assignment.as_ref().map(|it| &it.subject);
+    let backed_up = archive.holders.values().find_map(|holder| match holder {
+        Holder::Backup(backup) => backup.description().ok()?.names,
+        _ => None,
+    });
+    let origin = origin_with(backed_up, &archive.folder, subject);
     disk::replace_durably(out, |draft| {
         Snapshot::open(&paths)?.export(&File::create(draft)?, &aliases, &origin)
     })
@@ -57,13 +62,21 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
 
 /// What the weights of the run in `folder` were made for. A reference has no `subject`.
 pub fn origin_of(folder: &RunFolder, subject: Option<&Subject>) -> Origin {
+    origin_with(None, folder, subject)
+}
+
+/// The same, with the record of names that a backup has.
+fn origin_with(names: Option<serde_json::Value>, folder: &RunFolder, subject: Option<&Subject>) -> Origin {
     // A record that is damaged costs an export only its names.
-    let recorded = || {
-        let names: serde_json::Value = folder.read(NAMES).ok()??;
-        serde_json::from_value(names.get("sha256")?.clone()).ok()
-    };
+    let names = names.or_else(|| folder.read(NAMES).ok()?).unwrap_or_default();
+    let recorded = || serde_json::from_value(names["sha256"].clone()).ok();
+    let columns = serde_json::from_value(names["columns"].clone()).ok();
     let dataset = subject.map(|it| it.dataset.clone()).or_else(|| folder.read(DATASET).ok()?);
-    Origin::new(dataset.as_ref(), subject.and_then(|it| it.name_digests.clone()).or_else(recorded))
+    Origin::new(
+        dataset.as_ref(),
+        subject.and_then(|it| it.name_digests.clone()).or_else(recorded),
+        columns.as_ref(),
+    )
 }
 
 /// Short epochs are removed sooner than they can be asked for. It then takes the newest copy first, and sees afterwards

@@ -24,6 +24,8 @@ use crate::{Dataset, Meta};
 pub const IDS_FILE: &str = "ids.txt";
 /// A table's columns of features. One that holds lists is named once.
 pub const FEATURE_COLUMNS_FILE: &str = "feature_columns.txt";
+/// Its columns of labels, if there are several.
+pub const LABEL_COLUMNS_FILE: &str = "label_columns.txt";
 /// The types of pair.
 pub const PAIR_TYPES_FILE: &str = "pair_types.txt";
 /// The kinds of vertex.
@@ -36,9 +38,10 @@ pub const EDGE_TYPES_FILE: &str = "edge_types.txt";
 pub const COLUMNS_FILE: &str = "columns.json";
 
 /// All of those. A dataset may have any of them.
-pub const NAME_FILES: [&str; 7] = [
+pub const NAME_FILES: [&str; 8] = [
     IDS_FILE,
     FEATURE_COLUMNS_FILE,
+    LABEL_COLUMNS_FILE,
     PAIR_TYPES_FILE,
     NODE_TYPES_FILE,
     CLASSES_FILE,

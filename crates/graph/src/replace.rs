@@ -12,7 +12,7 @@ use stratum_base::{BadInput, bad_input, input};
 
 use crate::adjacency::{Direction, INDEX_FILE};
 use crate::meta::{FORMAT, MANIFEST_FILE, Manifest};
-use crate::names::{COLUMNS_FILE, NAME_FILES, NAME_LIST_FILE, NameList};
+use crate::names::{COLUMNS_FILE, LABEL_COLUMNS_FILE, NAME_FILES, NAME_LIST_FILE, NameList};
 use crate::pairs::PAIRS_FILE;
 use crate::summary::SUMMARY_FILE;
 use crate::table::Table;
@@ -117,7 +117,7 @@ fn name_list(dataset: &Path) -> Result<Option<NameList>> {
 pub(crate) fn check_seal_stays(dataset: &Path, successor: &Path) -> Result<()> {
     let (Some(mut old), Some(mut new)) = (name_list(dataset)?, name_list(successor)?) else { return Ok(()) };
     for list in [&mut old, &mut new] {
-        list.sha256.remove(COLUMNS_FILE);
+        list.sha256.retain(|name, _| name != COLUMNS_FILE && name != LABEL_COLUMNS_FILE);
     }
     if (old.fingerprint, old.sha256) == (new.fingerprint, new.sha256) && old.seal != new.seal {
         check_made_since(dataset, REVISION)?;

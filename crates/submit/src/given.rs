@@ -17,7 +17,7 @@ use stratum_model::shard::{Numbered, Origin, exported_sha256, given_parameters};
 /// So many parameters are named in a message.
 const MOST_NAMED: usize = 6;
 
-/// Some of a traced module's parameters, which `to_pyg()` gave it.
+/// Some of a traced module's parameters, which a run gave it.
 #[derive(Deserialize)]
 struct Inherited {
     origin: Origin,
@@ -38,7 +38,7 @@ pub(crate) fn check_names_of_weights(job: &Job, model: &Model, dataset: &Dataset
     {
         if let Some(why) = misfit(&origin, &(&its & &parameters), model, dataset)? {
             bad_input!(
-                "the module came from `to_pyg()`, and {why}. Draw those weights anew, as with `reset_parameters()`, \
+                "the module came from `to_pyg()` or has a run's weights, and {why}. Draw those weights anew, as with `reset_parameters()`, \
                  {by_position}"
             );
         }

@@ -115,6 +115,12 @@ impl Names {
         }
     }
 
+    /// Whether both these and a `new` dataset's names have a `file`, and not the same.
+    pub fn contradict(&self, new: &Self, file: &str) -> bool {
+        let [ours, theirs] = [self, new].map(|it| it.sha256.as_ref()?.get(file));
+        ours.zip(theirs).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+
     /// Refuses a `dataset` whose numbers stand for other things than these names say, which the `run` began with.
     pub fn require_same(&self, dataset: &Dataset, run: &RunFolder) -> Result<()> {
         let new = Self::of(dataset)?;

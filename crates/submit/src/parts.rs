@@ -85,7 +85,11 @@ impl Parts {
             filling,
             next,
             index: Index::default(),
-            origin: Origin::new(Some(dataset.meta()), Some(dataset.name_digests()?.clone())),
+            origin: Origin::new(
+                Some(dataset.meta()),
+                Some(dataset.name_digests()?.clone()),
+                Some(&dataset.columns()?),
+            ),
             dataset,
             aliases: subject.model.aliases,
             scratch: disk::scratch_in(run, ".parts-")?,

@@ -2,6 +2,7 @@
 
 Each part of what `to_pyg()` returns keeps that, with a sample of its weights. So it lasts through
 copying, pickling and use within another module, and a weight that is drawn anew is free of it.
+A weight that has left its part is known by its values, as `stratum/_origins.py` has them.
 """
 
 import json
@@ -13,10 +14,10 @@ import numpy as np
 import torch
 from torch.nn import Module
 
+from stratum._origins import recall, sampled
 from stratum.tracing.module import state_of
 
 _ATTRIBUTE = "_stratum_origin"
-_SAMPLED = 4096
 # Fresh numbers correlate with the old ones by so many standard deviations once in three million.
 _DEVIATIONS = 5
 
@@ -34,8 +35,9 @@ def listed(module: Module) -> list[dict[str, Any]]:
     for part in module.modules():
         origin, samples = vars(part).get(_ATTRIBUTE, ("", {}))
         for name, tensor in _own_tensors(part):
-            if name in samples and _descends(_sample(tensor), np.frombuffer(samples[name], "f4")):
-                found[origin].add(names[id(tensor)])
+            now, then = _sample(tensor), np.frombuffer(samples.get(name, b""), "f4")
+            if its := origin if _descends(now, then) else recall(now):
+                found[its].add(names[id(tensor)])
     return [{"origin": json.loads(it), "parameters": sorted(found[it])} for it in sorted(found)]
 
 
@@ -48,8 +50,8 @@ def _own_tensors(part: Module) -> Iterator[tuple[str, torch.Tensor]]:
 
 
 def _sample(tensor: torch.Tensor) -> np.ndarray[Any, Any]:
-    places = np.random.default_rng(0).choice(tensor.numel(), min(tensor.numel(), _SAMPLED), False)
-    return tensor.detach().flatten()[torch.from_numpy(places)].float().cpu().numpy()
+    places = torch.from_numpy(sampled(tensor.numel()))
+    return tensor.detach().flatten()[places].float().cpu().numpy()
 
 
 def _descends(now: np.ndarray[Any, Any], then: np.ndarray[Any, Any]) -> bool:

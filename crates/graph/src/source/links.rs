@@ -363,7 +363,11 @@ impl<'a> Links<'a> {
                 found.types.push(*first_rows.entry(batch.cell(at, row).text()).or_insert(row as i64));
             }
             if let Some(at) = self.label {
-                let way_out = || format!("add --ignore-column {}", self.table.columns[at]);
+                // That option is for all tables, so it would make true pairs of the negatives.
+                let way_out = || match self.table.role == Some(Role::Edges) && !self.is_both {
+                    true => "give this column another name than the pairs' labels have".into(),
+                    false => format!("add --ignore-column {}", self.table.columns[at]),
+                };
                 found.are_true.push(negatives::is_true(batch.cell(at, row), way_out)?);
             }
             if let Some(at) = extras.weight {

@@ -15,7 +15,7 @@ use crate::workspace::Workspace;
 /// The [revision](crate::replace::REVISION) of import that began to leave them out.
 const SINCE: u64 = 2;
 
-/// Found, not found, and not known.
+/// Found, not found, and not known. Numbers and words are counted apart, as words among numbers mark gaps.
 const MOST_OUTCOMES: usize = 3;
 
 const FOUND: [&str; 8] = ["true", "t", "yes", "y", "positive", "pos", "+", "active"];
@@ -60,33 +60,45 @@ pub(super) fn tell_of(workspace: &Workspace, source: &Path, count: u64) -> Resul
     Ok(())
 }
 
-/// The values of a column or an array that has no use, for as long as they are few.
+/// The values of a column or an array that has no use, each in one spelling, for as long as they are few.
 #[derive(Clone, Default)]
-pub(super) struct Values(BTreeSet<String>);
+pub(super) struct Values {
+    numbers: BTreeSet<String>,
+    words: BTreeSet<String>,
+}
 
 impl Values {
     pub fn add<'a>(&mut self, cells: impl Iterator<Item = Cell<'a>>) {
         for cell in cells.filter(|it| !it.says_missing() && !it.number().is_some_and(f64::is_nan)) {
-            if self.0.len() > MOST_OUTCOMES {
+            if !self.are_few() {
                 return;
             }
-            if !self.0.contains(&*cell.text()) {
-                self.0.insert(cell.text().into());
-            }
+            match cell.number() {
+                // Adding zero takes the sign off a zero.
+                Some(number) => self.numbers.insert((number + 0.0).to_string()),
+                None => self.words.insert(cell.text().to_lowercase()),
+            };
         }
     }
 
     pub fn join(&mut self, others: Self) {
-        self.add(others.0.iter().map(|it| Cell::Text(it)));
+        self.add(others.all().map(|it| Cell::Text(it)));
     }
 
     /// All of them, for a message, if they may be labels that mark some negatives.
     pub fn like_labels(&self) -> Option<String> {
         let denies = |text: &String| {
-            outcome(Cell::Text(text)) == Some(false)
-                || DENIALS.iter().any(|it| text.to_lowercase().starts_with(it))
+            outcome(Cell::Text(text)) == Some(false) || DENIALS.iter().any(|it| text.starts_with(it))
         };
-        (self.0.len() <= MOST_OUTCOMES && self.0.iter().any(denies))
-            .then(|| Vec::from_iter(self.0.iter().map(|it| format!("{it:?}"))).join(", "))
+        (self.are_few() && self.all().any(denies))
+            .then(|| Vec::from_iter(self.all().map(|it| format!("{it:?}"))).join(", "))
+    }
+
+    fn are_few(&self) -> bool {
+        self.numbers.len().max(self.words.len()) <= MOST_OUTCOMES
+    }
+
+    fn all(&self) -> impl Iterator<Item = &String> {
+        self.numbers.iter().chain(&self.words)
     }
 }

@@ -20,7 +20,7 @@ use super::tables::{place, those_present};
 use super::vertex_rows::{Finding, Piece, Pieces, Section, VertexTable};
 use super::{Array, ArrayWriter, Source, Tables, no_labels};
 use crate::meta::MAX_VERTICES;
-use crate::names::{Columns, FEATURE_COLUMNS_FILE, NODE_TYPES_FILE};
+use crate::names::{Columns, FEATURE_COLUMNS_FILE, LABEL_COLUMNS_FILE, NODE_TYPES_FILE};
 use crate::tasks::Results;
 use crate::workspace::Workspace;
 
@@ -211,6 +211,10 @@ impl<'a> Vertices<'a> {
         let feature_names: String = names.map(|name| format!("{name}\n")).collect();
         if !feature_names.is_empty() {
             workspace.create(FEATURE_COLUMNS_FILE)?.write_all(feature_names.as_bytes())?;
+        }
+        if has_labels && tables.label_columns.len() > 1 {
+            let names: String = tables.label_columns.iter().map(|name| format!("{name}\n")).collect();
+            workspace.create(LABEL_COLUMNS_FILE)?.write_all(names.as_bytes())?;
         }
         let place = |what: &str| place(&tables.vertices, what);
         let mask = |split: u8| Some(pieces.mask(&place(&tables.split_column), vertices, split));

@@ -13,8 +13,8 @@ use safetensors::Dtype;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use stratum_graph::{
-    CLASSES_FILE, COLUMNS_FILE, Dataset, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, Meta,
-    NODE_TYPES_FILE, PAIR_TYPES_FILE,
+    CLASSES_FILE, COLUMNS_FILE, Columns, Dataset, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE,
+    LABEL_COLUMNS_FILE, Meta, NODE_TYPES_FILE, PAIR_TYPES_FILE, Span,
 };
 
 use crate::formula::EdgeInput;
@@ -33,6 +33,8 @@ pub struct Origin {
     vertices: Option<u64>,
     /// The SHA-256 of each of its files of names.
     names: Option<BTreeMap<String, String>>,
+    /// That of the columns of its vertices' features and of its edges', where it names them. Their file says more.
+    columns: Option<[Option<String>; 2]>,
 }
 
 /// What a dataset numbers.
@@ -77,9 +79,13 @@ impl Numbered {
 
 impl Origin {
     /// That of a run's weights, from what it has on record.
-    pub fn new(dataset: Option<&Meta>, names: Option<BTreeMap<String, String>>) -> Self {
+    pub fn new(
+        dataset: Option<&Meta>,
+        names: Option<BTreeMap<String, String>>,
+        columns: Option<&Columns>,
+    ) -> Self {
         let (fingerprint, vertices) = dataset.map(|it| (it.fingerprint.clone(), it.vertices)).unzip();
-        Self { fingerprint, vertices, names }
+        Self { fingerprint, vertices, names, columns: columns.map(digests) }
     }
 
     /// That of an export. Any other file has none, and an export of 0.2.0 or before says nothing.
@@ -105,11 +111,17 @@ impl Origin {
         let theirs = |file| self.names.as_ref().and_then(|all| all.get(file));
         // The user orders columns, so they are compared only where both name them.
         let is_same = |file| theirs(file).zip(ours.get(file)).map(|(theirs, ours)| theirs == ours);
+        let has_same_columns = |at: usize| {
+            let Some(theirs) = &self.columns else { return Ok(is_same(COLUMNS_FILE).unwrap_or(true)) };
+            let ours = digests(&dataset.columns()?);
+            Ok(theirs[at].as_ref().zip(ours[at].as_ref()).is_none_or(|(theirs, ours)| theirs == ours))
+        };
         let file = match numbered {
             Numbered::Features => {
-                return Ok(is_same(FEATURE_COLUMNS_FILE).or(is_same(COLUMNS_FILE)).unwrap_or(true));
+                return is_same(FEATURE_COLUMNS_FILE).map_or_else(|| has_same_columns(0), Ok);
             }
-            Numbered::EdgeFeatures => return Ok(is_same(COLUMNS_FILE).unwrap_or(true)),
+            Numbered::EdgeFeatures => return has_same_columns(1),
+            Numbered::Classes if is_same(LABEL_COLUMNS_FILE) == Some(false) => return Ok(false),
             Numbered::Ids => IDS_FILE,
             Numbered::Classes => CLASSES_FILE,
             Numbered::Kinds => NODE_TYPES_FILE,
@@ -138,6 +150,12 @@ impl Origin {
         }
         Ok(theirs(file).is_none() && are_counted)
     }
+}
+
+fn digests(columns: &Columns) -> [Option<String>; 2] {
+    let digest =
+        |spans: &Vec<Span>| Sha256::digest(serde_json::to_vec(spans).expect("plain data serialises"));
+    [&columns.x, &columns.edge_attr].map(|it| (!it.is_empty()).then(|| format!("{:x}", digest(it))))
 }
 
 /// The bytes that an export would have without its origin, as it had up to 0.2.0. Any other file's are its own.

@@ -11,8 +11,8 @@ use stratum_base::{bad_input, warn};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::run_folder::RunFolder;
 use stratum_graph::{
-    CLASSES_FILE, Dataset, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, Labels, Meta, NODE_TYPES_FILE,
-    Span, Vertex,
+    CLASSES_FILE, Dataset, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, LABEL_COLUMNS_FILE, Labels, Meta,
+    NODE_TYPES_FILE, Span, Vertex,
 };
 use stratum_model::formula::EdgeInput;
 use stratum_model::{Model, Op, OpNode};
@@ -135,6 +135,14 @@ fn check_numbering(location: &str, new: &Names, old: &Names, model: &Model, by_k
                 old.listed(file)
             );
         }
+    }
+    if old.contradict(new, LABEL_COLUMNS_FILE) {
+        let differ =
+            format!("{location} has other columns of labels than the run's, or another order of them");
+        if reads(model, &Op::KnownLabel) {
+            bad_input!("the model reads labels, and {differ}; give --label-column as for the run's dataset");
+        }
+        warn(format_args!("{differ}; the columns of the logits are the run's"));
     }
     if matches!(old.agreement(new, CLASSES_FILE), Agreement::Differs | Agreement::Fewer) {
         warn(format_args!(

@@ -203,17 +203,18 @@ impl Sources<'_> {
         (0..width).step_by(SWEEP_COLUMNS).map(move |first| first..width.min(first + SWEEP_COLUMNS))
     }
 
-    /// Sets some `columns` of each row of `totals` to the sum of its list. `list_of` must be `#[inline(always)]`.
+    /// Sets some `columns` of each row of `totals` to the sum of its list, or else `adds` that to them. `list_of` must be
+    /// `#[inline(always)]`.
     #[inline]
     pub fn sweep<'l>(
         self,
-        totals: &mut [i32],
+        (totals, adds): (&mut [i32], bool),
         width: usize,
         columns: Range<usize>,
         list_of: impl FnMut(usize) -> SweptList<'l>,
     ) -> Swept {
         let mut swept = Swept::default();
-        Isa::chosen().run(Sweep { sources: self, totals, width, columns, list_of, swept: &mut swept });
+        Isa::chosen().run(Sweep { sources: self, totals, adds, width, columns, list_of, swept: &mut swept });
         swept
     }
 }
@@ -221,6 +222,7 @@ impl Sources<'_> {
 struct Sweep<'a, L> {
     sources: Sources<'a>,
     totals: &'a mut [i32],
+    adds: bool,
     width: usize,
     columns: Range<usize>,
     list_of: L,
@@ -244,10 +246,10 @@ impl<'l, L: FnMut(usize) -> SweptList<'l>> Kernel for Sweep<'_, L> {
 impl<'l, L: FnMut(usize) -> SweptList<'l>> Sweep<'_, L> {
     #[inline(always)]
     fn make<V: Vector>(self, columns: Range<usize>) {
-        let (Self { sources, totals, width, mut list_of, swept, .. }, mut checksum) = (self, 0);
+        let (Self { sources, totals, adds, width, mut list_of, swept, .. }, mut checksum) = (self, 0);
         // SAFETY: these are the kernel's own registers, and each part is a whole one.
         unsafe {
-            let (mut replaced, mut rest) = (V::splat(0.0), 0i32);
+            let (mut replaced, mut rest, mut before) = (V::splat(0.0), 0i32, [0; SWEEP_COLUMNS]);
             for (row, sum) in totals.chunks_exact_mut(width).enumerate() {
                 let SweptList { terms, scale, wanted, mut wide } = list_of(row);
                 prefetch(sum.as_ptr().wrapping_add(TOTALS_AHEAD * width + columns.start), columns.len());
@@ -258,6 +260,9 @@ impl<'l, L: FnMut(usize) -> SweptList<'l>> Sweep<'_, L> {
                 }
                 if let Some(wide) = &wide {
                     prefetch(wide.as_ptr().wrapping_add(width + columns.start), columns.len());
+                }
+                if adds {
+                    before[..columns.len()].copy_from_slice(&sum[columns.clone()]);
                 }
                 let mut left = if scale.is_finite() { terms } else { 0..0 };
                 loop {
@@ -271,6 +276,9 @@ impl<'l, L: FnMut(usize) -> SweptList<'l>> Sweep<'_, L> {
                     if left.is_empty() {
                         break;
                     }
+                }
+                if adds {
+                    add_narrow(&mut sum[columns.clone()], &before);
                 }
             }
             *swept = Swept { checksum, replaced: rest.wrapping_add(replaced.integer_total()) as u32 };
@@ -485,6 +493,18 @@ impl<S: Skipped> Kernel for Sum<'_, Gather<'_, S>> {
     }
 }
 
+/// Adds one narrow sum to another.
+pub fn add_to_narrow(sum: &mut [i32], part: &[i32]) {
+    vectorized! { add_narrow(sum, part) }
+}
+
+#[inline(always)]
+fn add_narrow(sum: &mut [i32], part: &[i32]) {
+    for (sum, &x) in sum.iter_mut().zip(part) {
+        *sum = sum.wrapping_add(x);
+    }
+}
+
 /// Adds a narrow sum to a wide one.
 pub fn add_to_wide(sum: &mut [i64], part: &[i32]) {
     vectorized! { widen(sum, part) }
@@ -606,7 +626,8 @@ mod tests {
         let (one, infinite) = (Scale::holding(1.0), Scale::holding(f32::INFINITY));
         let lists =
             [(0..0, one), (0..63, one), (63..64, one), (64..290, one), (290..300, infinite), (0..126, one)];
-        for (isa, width) in Isa::all().flat_map(|isa| [1, 64, 70, 100, 256, 509].map(|width| (isa, width))) {
+        let cases = Isa::all().flat_map(|isa| [1, 64, 70, 100, 256, 509].map(|width| (isa, width)));
+        for ((isa, width), adds) in cases.flat_map(|case| [(case, false), (case, true)]) {
             let (rows, bits) =
                 (test_numbers(3, 20 * width), Vec::from_iter((0..16).map(|at| Stream::new(1).bits(at))));
             let plain = lists.iter().zip(0..).flat_map(|((terms, scale), at)| {
@@ -618,7 +639,7 @@ mod tests {
                 }))
             });
             let mut totals: Vec<i32> = bytemuck::cast_slice(&test_numbers(4, lists.len() * width)).to_vec();
-            let (mut wide, plain) = (vec![0; totals.len()], Vec::from_iter(plain));
+            let (before, mut wide, plain) = (totals.clone(), vec![0; totals.len()], Vec::from_iter(plain));
             let mut left = Swept { checksum: checksum::wide(&plain), replaced: checksum::words(&totals) };
             for columns in Sources::sweeps(width) {
                 let (mut wide, swept) = (wide.chunks_mut(width), &mut Swept::default());
@@ -629,10 +650,11 @@ mod tests {
                     wide: wide.next().filter(|_| at >= 3),
                 };
                 let sources = Sources { rows: &rows, list: &list };
-                isa.run(Sweep { sources, totals: &mut totals, width, columns, list_of, swept });
+                isa.run(Sweep { sources, totals: &mut totals, adds, width, columns, list_of, swept });
                 left.checksum -= swept.checksum;
                 left.replaced = left.replaced.wrapping_sub(swept.replaced);
             }
+            totals.iter_mut().zip(before).filter(|_| adds).for_each(|(sum, x)| *sum = sum.wrapping_sub(x));
             widen(&mut wide, &totals[..3 * width]);
             assert_eq!((wide, left), (plain, Swept::default()), "{isa:?} {width}");
         }

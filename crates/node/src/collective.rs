@@ -7,15 +7,11 @@ use stratum_kernels::binned::{self, Block};
 use stratum_kernels::checksum;
 use stratum_model::twice::made_twice;
 
-use crate::all_to_all::{FrameId, Made};
+use crate::flow::{Cargo, Delivery, Filling, Flow, Frame, Kind, Made, Piece, Route, copy_rows};
 use crate::generation::Generation;
-use crate::legs::Leg;
 use crate::mesh::Mesh;
 use crate::seals::ensure_intact;
-use crate::workers::{Workers, Workspace};
-
-/// The bytes in a frame of rows that are only copied. A socket takes one whole, and sends it while the thread works on.
-pub(crate) const DELIVERY_BYTES: usize = 128 << 10;
+use crate::workers::Workers;
 
 /// A stage's replicas, as one of them sees them.
 #[derive(Clone, Copy)]
@@ -30,6 +26,33 @@ impl Replicas<'_> {
         (0..self.mesh.replicas.len() as u32).map(Partition)
     }
 
+    pub fn others(self) -> impl Iterator<Item = Partition> {
+        let me = self.mesh.me;
+        self.partitions().filter(move |&other| other != me)
+    }
+
+    /// Whether the link to a partition leaves this computer.
+    pub fn leaves_host(self, to: Partition) -> bool {
+        self.mesh.replicas[to.index()].as_ref().is_some_and(|peer| peer.leaves_host)
+    }
+
+    /// The partition through which this one deals with an `owner`: its rack's relay, or else the owner itself.
+    pub fn next_hop(self, owner: Partition) -> Partition {
+        Some(self.mesh.racks.relay(self.mesh.me, owner))
+            .filter(|&relay| relay != self.mesh.me)
+            .unwrap_or(owner)
+    }
+
+    /// The others whose [next hop](Self::next_hop) to an `owner` is this partition.
+    pub fn served(self, owner: Partition) -> Vec<Partition> {
+        let Mesh { me, ref racks, .. } = *self.mesh;
+        if owner == me {
+            return self.others().filter(|&site| racks.relay(site, me) == site).collect();
+        }
+        let relays = racks.relay(me, owner) == me && !racks.are_mates(me, owner);
+        racks.mates(me).map(Partition).filter(|&mate| relays && mate != me).collect()
+    }
+
     /// Sends each other partition its `count_for` rows of `width`, which `row_for` finds, and fills `from`,
     /// which has a slice for each partition, with the rows that they send.
     ///
@@ -42,49 +65,9 @@ impl Replicas<'_> {
         from: Vec<&mut [T]>,
         arrived: impl Fn(&[T]) + Sync,
     ) -> Result<()> {
-        self.all_to_all(&[self.delivery(width, count_for, &row_for, from, &arrived)])
-    }
-
-    /// The leg that does that.
-    pub fn delivery<'l, 'r, T: Pod + Send + Sync>(
-        self,
-        width: usize,
-        count_for: impl Fn(Partition) -> usize,
-        row_for: impl Fn(Partition, usize) -> &'r [T] + Send + Sync + 'l,
-        from: Vec<&'l mut [T]>,
-        arrived: impl Fn(&[T]) + Send + Sync + 'l,
-    ) -> Leg<'l> {
-        // A frame may begin and end within a row, which may be longer than a frame.
-        let most = DELIVERY_BYTES.min(self.workers.frame_bytes) / size_of::<T>();
-        let items = Vec::from_iter(self.partitions().map(|to| count_for(to) * width));
-        let rounds_to = Vec::from_iter(items.iter().map(|items| items.div_ceil(most)));
-        Leg::new(
-            move |to| rounds_to[to.index()],
-            move |buffers, FrameId { partition, round }| {
-                let first = round * most;
-                let frame = buffers.frame_of(most.min(items[partition.index()] - first));
-                let (mut row, skipped, mut copied) = (first / width, first % width, 0u32);
-                let mut copy = |to: &mut [T], from: &[T]| {
-                    to.copy_from_slice(&from[..to.len()]);
-                    copied = copied.wrapping_add(checksum::bytes(&from[..to.len()]));
-                };
-                let (head, rest) = frame.split_at_mut(frame.len().min(width - skipped));
-                copy(head, &row_for(partition, row)[skipped..]);
-                for piece in rest.chunks_mut(width) {
-                    row += 1;
-                    copy(piece, row_for(partition, row));
-                }
-                Made::plain(frame, copied)
-            },
-            by_round(from, most),
-            move |_, mut from, turns| {
-                for turn in turns {
-                    let frame = &mut *from[turn.partition.index()];
-                    turn.receive(frame, &arrived)?;
-                }
-                Ok(())
-            },
-        )
+        let (flow, rooms) = (&Flow::new(self), Vec::from_iter(from.into_iter().map(Filling::new)));
+        let rows = Rows { width, count_for: &count_for, row_for, arrived: &arrived };
+        flow.run(&[&Delivery::new(flow, (Kind::Rows, Route::Direct), &rooms, rows)])
     }
 
     /// Gives each other partition one value, and returns theirs. This one's own place is zero.
@@ -111,53 +94,41 @@ impl Replicas<'_> {
         Ok((theirs, notes.iter().fold(0, |total, &[_, sum]| total.wrapping_add(sum))))
     }
 
-    /// Makes `blocks` the sum of every replica's. Each adds up one share, and then gives it to the others. A rack's
-    /// relay for that replica adds up the rack's part first, and passes the share on.
-    pub fn all_reduce(self, blocks: &mut [Block]) -> Result<()> {
-        check_sums(blocks)?;
-        let (count, total) = (self.mesh.replicas.len(), blocks.len());
-        let length = |owner: Partition| total * (owner.index() + 1) / count - total * owner.index() / count;
-        let mut shares = split(blocks, self.partitions().map(length));
-        let own = std::mem::take(&mut shares[self.mesh.me.index()]);
-        let to_relays = self.by_lane(&mut shares).map(|(sum, parts)| self.merging(parts, sum));
-        self.all_to_all(&Vec::from_iter(
-            to_relays.map(|leg| leg.only_from(move |other| self.is_mate(other))),
-        ))?;
-        let to_owners = self.merging(self.first_hand(&mut shares), own);
-        self.all_to_all(&[to_owners.only_from(move |site| self.is_dealt_with_by(site))])?;
-        // Merging trusts a block's level, so those that were sent are checked too.
-        shares.iter().chain([&own]).try_for_each(|share| check_sums(share))?;
-        self.deliver(
-            1,
-            |to| if self.is_dealt_with_by(to) { own.len() } else { 0 },
-            |_, block| &own[block..=block],
-            self.first_hand(&mut shares),
-            |_| (),
-        )?;
-        self.all_to_all(&self.passing_on(1, &mut shares, |owner, _| (length(owner), |block| block), |_| ()))?;
-        check_sums(blocks)
+    /// Sends each relay a list `about` each of its outsiders, end to end, and returns what the mates send here.
+    pub fn tell_relays<T: Pod + Send + Sync, I: ExactSizeIterator<Item = T>>(
+        self,
+        about: impl Fn(Partition) -> I,
+    ) -> Result<Vec<Vec<T>>> {
+        let Mesh { me, ref racks, .. } = *self.mesh;
+        let lists = Vec::from_iter(self.partitions().map(|relay| {
+            let owners = || racks.lanes(relay).take_while(move |_| relay != me && racks.are_mates(me, relay));
+            let mut list = Vec::with_capacity(owners().map(|owner| about(owner).len()).sum());
+            list.extend(owners().flat_map(&about));
+            list
+        }));
+        Ok(self.swap_lists(&Vec::from_iter(lists.iter().map(Vec::as_slice)))?.0)
+    }
+}
+
+/// The arguments of [`Replicas::deliver`].
+struct Rows<'a, T, F> {
+    width: usize,
+    count_for: &'a (dyn Fn(Partition) -> usize + Sync),
+    row_for: F,
+    arrived: &'a (dyn Fn(&[T]) + Sync),
+}
+
+impl<'r, T: Pod, F: Fn(Partition, usize) -> &'r [T] + Sync> Cargo<T> for Rows<'_, T, F> {
+    fn items(&self, _: Partition, to: Partition) -> usize {
+        (self.count_for)(to) * self.width
     }
 
-    /// The leg that sends each partition its one of the `parts`, and adds what comes to `sum`.
-    fn merging<'l>(self, parts: Vec<&'l mut [Block]>, sum: &'l mut [Block]) -> Leg<'l> {
-        let frame_blocks = self.workers.frame_bytes / size_of::<Block>();
-        let rounds_to = Vec::from_iter(parts.iter().map(|part| part.len().div_ceil(frame_blocks)));
-        Leg::new(
-            move |to| rounds_to[to.index()],
-            move |buffers, FrameId { partition, round }| {
-                let theirs = parts[partition.index()].chunks(frame_blocks).nth(round).unwrap_or_default();
-                buffers.frame_of(theirs.len()).copy_from_slice(theirs);
-                Made::sealed(theirs)
-            },
-            sum.chunks_mut(frame_blocks),
-            |Workspace { buffers, .. }, sum, turns| {
-                for turn in turns {
-                    let theirs = buffers.frame_of(sum.len());
-                    turn.receive(theirs, |theirs| binned::merge(sum, theirs))?;
-                }
-                Ok(())
-            },
-        )
+    fn put(&self, piece: &Piece, _: &[T], room: &mut [u32]) -> Made {
+        copy_rows(room, piece.items.clone(), self.width, |row| (self.row_for)(piece.stream.peer, row))
+    }
+
+    fn take(&self, _: &Piece, frame: Frame, into: &mut [T]) -> Result<()> {
+        frame.copy_to(into, self.arrived)
     }
 }
 
@@ -174,16 +145,6 @@ pub(crate) fn add_twice(sums: &mut [Block], mut add: impl FnMut(&mut [Block]) ->
         add(&mut own).map(|()| own)
     };
     made_twice("a tile's share of a sum", make, |own| binned::merge(sums, own))
-}
-
-/// Deals each partition's slice out to rounds, `length` at a time. A round has a part of each, which may be empty.
-pub(crate) fn by_round<T>(
-    mut all: Vec<&mut [T]>,
-    length: usize,
-) -> impl ExactSizeIterator<Item = Vec<&mut [T]>> {
-    let rounds = all.iter().map(|slice| slice.len().div_ceil(length)).max().unwrap_or(0);
-    (0..rounds)
-        .map(move |_| all.iter_mut().flat_map(|rest| rest.split_off_mut(..length.min(rest.len()))).collect())
 }
 
 /// Cuts consecutive slices of the given lengths from the start of `all`.

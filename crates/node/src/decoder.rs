@@ -17,8 +17,8 @@ use stratum_model::links::{Decoding, LinkSums, Links, Pool, Tile};
 use stratum_model::twice::{digest, twice};
 
 use crate::collective::check_sums;
+use crate::exchange::Columns;
 use crate::fetch::{Fetched, Fetcher, Peers};
-use crate::messages::Columns;
 use crate::part::Part;
 use crate::pool::Matrix;
 use crate::seals::{Checksum, ensure_intact};

@@ -12,7 +12,7 @@ use stratum_kernels::strips::{Rows, SECOND};
 use stratum_kernels::{Pages, checksum};
 
 use crate::collective::{Replicas, split};
-use crate::messages::Columns;
+use crate::exchange::Columns;
 use crate::part::Part;
 use crate::pool::Matrix;
 use crate::seals::{Checksum, ensure_intact};

@@ -14,7 +14,7 @@ use stratum_graph::{Labels, Meta};
 use stratum_job::Job;
 use stratum_kernels::random::Stream;
 use stratum_model::{Model, shard};
-use stratum_plan::{Counts, Flow, Layout, Plan, Routine, Stash};
+use stratum_plan::{Counts, Exchanging, Flow, Layout, Plan, Routine, Stash};
 use stratum_wire::{Credentials, Listener};
 
 use crate::cell::{Cell, Memory};
@@ -25,7 +25,7 @@ use crate::mesh::Mesh;
 use crate::pool::Matrix;
 use crate::steps::{Run, Steps};
 use crate::timeline::Timeline;
-use crate::workers::{Workers, Workspace};
+use crate::workers::Workers;
 
 /// A node that holds all of a graph and a model.
 fn lone_cell(folder: &Path, kind: &str, stash: Stash) -> Result<(Cell, Memory)> {
@@ -242,20 +242,11 @@ fn a_thread_that_begins_to_round_wrongly_is_caught_before_its_epoch_is_acknowled
 /// Runs a batch again and again, while another thread flips one bit of what the worker has in hand at some moment.
 /// Returns how many flips were caught, and how many changed the gradient unseen.
 fn flips_in_hand(job: &str, stash: Stash, flips: u32) -> Result<[u32; 2]> {
-    flips_among(|it| [&it.scratch, &it.tile_buffers], job, stash, flips)
-}
-
-/// The same for any of the worker's `buffers`.
-fn flips_among(
-    buffers: fn(&Workspace) -> [&[f32]; 2],
-    job: &str,
-    stash: Stash,
-    flips: u32,
-) -> Result<[u32; 2]> {
     let folder = tempfile::tempdir()?;
     let (cell, mut memory) = cell_for(folder.path(), job, stash)?;
-    let all =
-        Vec::from_iter(cell.workers.each().flat_map(|it| buffers(&it.workspace).map(addresses).concat()));
+    let all = Vec::from_iter(
+        cell.workers.each().flat_map(|it| [&it.scratch[..], &it.tile_buffers].map(addresses).concat()),
+    );
     Ok(flips_at(all, &format!("{job:?} {stash:?}"), (&cell, &mut memory), flips))
 }
 
@@ -266,7 +257,7 @@ fn addresses(words: &[f32]) -> Vec<usize> {
 /// The sums of the first batch's gradient, unless it fails.
 fn gradient(cell: &Cell, memory: &mut Memory) -> Option<Vec<u8>> {
     let generation = Generation::new(1, Reporter(Arc::new(Mutex::new(std::io::sink()))));
-    cell.workers.each().for_each(|mut it| it.workspace.has_sums = false);
+    cell.workers.each().for_each(|mut it| it.has_sums = false);
     memory.sums.clear_gradients();
     let outcome = run_flipping(cell, memory, &generation, usize::MAX, |bits| bits);
     let _ = cell.verify_after_failure(memory);
@@ -325,8 +316,11 @@ fn no_bit_that_flips_in_a_total_before_it_has_become_a_row_changes_the_gradient_
     let mut caught = 0;
     for (width, precision) in [(256, "int8"), (100, "int8"), (100, "float32"), (100, "int16")] {
         let job = format!("kind = 'gcn'\nhidden_channels = {width}\n[training]\nprecision = '{precision}'");
-        let [more, unseen] =
-            flips_among(|it| [&it.totals, bytemuck::cast_slice(&it.buffers.wide)], &job, Stash::Keep, 400)?;
+        let folder = tempfile::tempdir()?;
+        let (cell, mut memory) = cell_for(folder.path(), &job, Stash::Keep)?;
+        let mut all = addresses(bytemuck::cast_slice(&lock(&cell.workers.pages)));
+        all.extend(cell.workers.each().flat_map(|it| addresses(bytemuck::cast_slice(&it.buffers.wide))));
+        let [more, unseen] = flips_at(all, &job, (&cell, &mut memory), 400);
         assert_eq!(unseen, 0, "{job}");
         caught += more;
     }
@@ -342,13 +336,14 @@ fn no_bit_that_flips_in_a_band_or_in_a_share_that_is_set_aside_changes_the_gradi
     let graph = InMemoryGraph::with_edges(400, edges.collect(), 5, Labels::Classes(3), 0);
     let lines = "kind = 'gcnii'\nhidden_channels = 128";
     let (mut cell, mut memory) = cell_on(folder.path(), &graph, (lines, Model::for_job), Stash::Keep)?;
-    cell.workers =
-        Workers::new(&Layout { banding: Default::default(), share_words: 0, ..cell.layout.clone() }, 1)?;
+    assert!(cell.layout.exchanging.band_chunks > 1);
+    let exchanging = Exchanging { band_chunks: 1, ..cell.layout.exchanging };
+    cell.workers = Workers::new(&Layout { exchanging, share_words: 0, ..cell.layout.clone() }, 1)?;
     let plain = gradient(&cell, &mut memory);
     cell.workers = Workers::new(&Layout { share_words: 8 * 128 * 128, ..cell.layout.clone() }, 1)?;
     assert!(plain.is_some() && gradient(&cell, &mut memory) == plain);
-    let shares = Vec::from_iter(cell.workers.each().flat_map(|it| addresses(&it.workspace.shares.room)));
-    let bands = addresses(bytemuck::cast_slice(&lock(&cell.workers.band_sums)));
+    let shares = Vec::from_iter(cell.workers.each().flat_map(|it| addresses(&it.shares.room)));
+    let bands = addresses(bytemuck::cast_slice(&lock(&cell.workers.pages)));
     for (name, words) in [("shares", shares), ("bands", bands)] {
         let [caught, unseen] = flips_at(words, name, (&cell, &mut memory), 400);
         assert!(caught > 0 && unseen == 0, "{name}");

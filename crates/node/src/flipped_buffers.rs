@@ -31,17 +31,18 @@ use stratum_plan::{Layout, Stash};
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
 use crate::decoder::Decoder;
+use crate::exchange::Columns;
 use crate::fetch::{Fetcher, Peers};
 use crate::flipped_bits::{ModelMaker, cell_on, listening};
 use crate::generation::{Generation, Reporter};
 use crate::handoff::{Flow, Note, StageLinks, carry_note};
 use crate::mesh::Mesh;
-use crate::messages::Columns;
 use crate::pool::Matrix;
 use crate::seals::Guarded;
 use crate::steps::{Run, Steps};
 use crate::sums::Sums;
 use crate::timeline::Timeline;
+use crate::workers::Workers;
 
 const STRIKES: u32 = 1000;
 const MOST_BUFFERS: usize = 64;
@@ -252,7 +253,7 @@ fn run(cell: &Cell, memory: &mut Memory, batch: Option<u64>) -> Result<u64> {
     let mesh = &Mesh::alone();
     let (replicas, Cell { program, setup, .. }) =
         (Replicas { mesh, workers: &cell.workers, generation: &generation() }, cell);
-    cell.workers.each().for_each(|mut it| it.workspace.has_sums = false);
+    cell.workers.each().for_each(|mut it| it.has_sums = false);
     cell.pool.unchecked().for_each(drop);
     memory.sums.clear_gradients();
     binned::clear(&mut memory.sums.tally);
@@ -606,6 +607,8 @@ fn first_of_two_catches(
         }
         plan.cells.extend_from_within(..);
         cell.setup.node = NodeId(node);
+        cell.layout.exchanging.frames = 1;
+        cell.workers = Workers::new(&cell.layout, 1)?;
         let generation = Arc::new(Generation::new(1, Reporter(reports.clone())));
         let mesh = Arc::new(Mesh::open(&cell, listener, &start, &generation)?.0);
         cell.part.me = mesh.me;
@@ -630,7 +633,7 @@ fn first_of_two_catches(
 fn deliver_between_two(flips: [bool; 2]) -> Result<bool> {
     first_of_two_catches(false, |node, is_first| {
         let (ours, mut theirs) = ([[1u32; 4]; 2], [0; 8]);
-        let outbox = node.cell.workers.each().next().expect("there is one").outbox.frame.as_ptr();
+        let outbox = lock(&node.cell.workers.frames[0]).as_ptr();
         let places = [outbox, theirs.as_mut_ptr()].map(|it| Place(it as usize));
         let mut from = vec![&mut [][..], &mut theirs[..]];
         from.rotate_left(node.mesh.me.index());

@@ -15,11 +15,11 @@ use stratum_model::Param;
 use stratum_model::formula::{Bound, EdgeRows, pieces};
 use stratum_model::twice::{digest, twice};
 
-use crate::batch::Batch;
 use crate::collective::split;
+use crate::exchange::Batch;
+use crate::exchange::Columns;
 use crate::exchange::{Exchange, Scales};
 use crate::fetch::{Fetcher, Peers};
-use crate::messages::Columns;
 use crate::pool::Matrix;
 use crate::routes::Lists;
 use crate::seals::{Checksum, ensure_intact};
@@ -47,7 +47,7 @@ impl Exchange<'_> {
         bound: Bound,
         inputs: &[Columns],
         told: &mut [f32],
-        scales: &mut Scales,
+        memory: (&mut Scales, &mut Sums),
     ) -> Result<()> {
         let own = inputs.get(1).copied().unwrap_or(Columns(&[], 0));
         let told = inputs.get(1).map(|own| self.tell(own.0, own.1, told)).transpose()?;
@@ -55,7 +55,11 @@ impl Exchange<'_> {
         let is_by_type = bound.formula.transform().is_some();
         let exchange =
             Exchange { formula: Some(Formulated { bound, is_by_type, sources: inputs[0], targets }), ..self };
-        if bound.formula.greatest { exchange.maximum(out, &[]) } else { exchange.run(out, scales, &mut []) }?;
+        if bound.formula.greatest {
+            exchange.maximum(out, &[])
+        } else {
+            exchange.sum(out.sides(), None, memory, &mut [])
+        }?;
         told.iter().try_for_each(|told| told.verify("neighbours' statistics"))
     }
 

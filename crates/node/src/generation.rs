@@ -82,8 +82,8 @@ impl Counter {
 /// What a generation's threads share with those that talk to the agent.
 pub(crate) struct Generation {
     pub number: u64,
-    /// How many all-to-alls have begun. Frames carry the number of theirs.
-    pub all_to_alls: AtomicU64,
+    /// How many flows have begun. Frames carry the number of theirs.
+    pub flows: AtomicU64,
     pub reporter: Reporter,
     /// The last saved epoch.
     pub saved: Counter,
@@ -96,7 +96,7 @@ pub(crate) struct Generation {
 impl Generation {
     pub fn new(number: u64, reporter: Reporter) -> Self {
         let (saved, over, links, unheard) = Default::default();
-        Self { number, all_to_alls: AtomicU64::new(0), reporter, saved, over, links, unheard }
+        Self { number, flows: AtomicU64::new(0), reporter, saved, over, links, unheard }
     }
 
     pub fn check(&self) -> Result<()> {

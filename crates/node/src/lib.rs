@@ -2,10 +2,7 @@
 //!
 //! Start at `stage`, which follows the schedule, and `exchange`, which is all that crosses cut edges.
 
-mod all_to_all;
 mod arithmetic;
-mod bands;
-mod batch;
 mod block;
 mod cell;
 mod collective;
@@ -18,26 +15,17 @@ mod fetch;
 mod flipped_bits;
 #[cfg(all(test, target_arch = "x86_64"))]
 mod flipped_buffers;
+mod flow;
 mod formulas;
 mod fusing;
 mod generation;
 mod handoff;
-mod legs;
-mod long_lists;
-mod maximum;
 mod mesh;
-mod messages;
-mod mirrors;
 mod parking;
 mod part;
-mod partial_sums;
 mod pass;
 mod pool;
-mod rack_mirrors;
-#[cfg(test)]
-mod random_flows;
-mod references;
-mod relays;
+mod reduction;
 mod routes;
 mod seals;
 mod serve;
@@ -49,9 +37,7 @@ mod stage;
 mod steps;
 mod sums;
 mod tables;
-mod term_bias;
 mod timeline;
-mod wanted;
 mod workers;
 
 pub use serve::{main, serve};

@@ -1,7 +1,7 @@
 //! A node's links for one generation: to the other replicas of its stage, and to the stages on either side.
 //!
-//! Both ends of a link know the order of its frames in advance, so frames carry no addresses and are read straight
-//! into place. TCP's window is the flow control: a slow reader stops its writer. A link outlasts a cut, so its users
+//! Both ends of a link know what it is to carry, so frames have no addresses but a tag.
+//! TCP's window is the flow control: a slow reader stops its writer. A link outlasts a cut, so its users
 //! only ever wait for it. It fails if a frame is damaged or the peer hangs up.
 
 use std::cmp;
@@ -40,7 +40,7 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    fn failed(&self, error: impl ToString) -> anyhow::Error {
+    pub fn failed(&self, error: impl ToString) -> anyhow::Error {
         LinkFailed(self.link.peer(), error.to_string()).into()
     }
 
@@ -90,15 +90,9 @@ impl Peer {
         self.expect(found, (tag, found.1)).map(|()| found.1)
     }
 
-    /// Goes on receiving a frame from a replica, and returns its length once it has come.
-    pub fn try_receive_up_to(
-        &self,
-        frame: &mut Incoming,
-        tag: u64,
-        into: &mut [u8],
-    ) -> Result<Option<usize>> {
-        let found = self.link.try_recv(frame, into).map_err(|error| self.broke(error))?;
-        found.map(|found| self.expect(found, (tag, found.1)).map(|()| found.1)).transpose()
+    /// Goes on receiving a frame from a replica, and returns its tag and length once it has come.
+    pub fn try_receive(&self, frame: &mut Incoming, into: &mut [u8]) -> Result<Option<(u64, usize)>> {
+        self.link.try_recv(frame, into).map_err(|error| self.broke(error))
     }
 
     fn expect(&self, found: (u64, usize), due: (u64, usize)) -> Result<()> {

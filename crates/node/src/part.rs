@@ -18,7 +18,7 @@ use stratum_plan::{ListedMirrors, MirrorWidths, Plan, STACK_BYTES};
 use crate::collective::Replicas;
 use crate::delegation::Delegation;
 use crate::digests::PartialDigest;
-use crate::rack_mirrors::RackMirrors;
+use crate::exchange::RackMirrors;
 use crate::routes::Routes;
 use crate::sites::Sites;
 use crate::workers::Workers;
@@ -176,7 +176,7 @@ impl Part {
     }
 
     fn measure(&self, workers: &Workers) -> u64 {
-        let threads = self.vertices.len().div_ceil(PIECE_VERTICES).clamp(1, workers.wakers.len());
+        let threads = self.vertices.len().div_ceil(PIECE_VERTICES).clamp(1, workers.threads());
         workers.add_up(threads, |thread| self.partial_digest(thread, threads))
     }
 
@@ -315,6 +315,11 @@ impl Part {
     /// The ranks of a partition's tiles.
     pub fn ranks_of(&self, partition: Partition) -> Range<usize> {
         self.first_ranks[partition.index()]..self.first_ranks[partition.index() + 1]
+    }
+
+    /// The partition that has the tile of this rank.
+    pub fn owner_of_rank(&self, rank: usize) -> Partition {
+        Partition(self.first_ranks.partition_point(|&first| first <= rank) as u32 - 1)
     }
 
     /// How many vertices are owned. Only the dataset's last tile is short, and it comes last here too.

@@ -154,7 +154,7 @@ impl<'a> Pass<'a> {
 
     /// Runs some blocks on all threads.
     pub fn run(&self, Replicas { workers, generation, .. }: Replicas, blocks: Range<usize>) -> Result<()> {
-        let length = (blocks.len() / (LEAST_RUNS * workers.wakers.len())).clamp(1, LONGEST_RUN);
+        let length = (blocks.len() / (LEAST_RUNS * workers.threads())).clamp(1, LONGEST_RUN);
         workers.share(generation, blocks.clone().step_by(length), |workspace, first| {
             self.run_blocks(workspace, first..blocks.end.min(first + length))
         })
@@ -261,15 +261,17 @@ impl<'a> Pass<'a> {
     /// Adds every thread's sums to the stage's.
     pub fn collect(&self, replicas: Replicas, sums: &mut Sums) -> Result<()> {
         let Replicas { workers, generation, .. } = replicas;
-        if workers.each().any(|it| it.workspace.has_sums && !it.workspace.shares.is_empty()) {
-            workers.run(generation, workers.wakers.len(), |worker| {
-                let Workspace { blocks, has_sums, shares, .. } = &mut worker.workspace;
-                if *has_sums { shares.bin(&self.room.shares, self.sums_in(blocks)) } else { Ok(()) }
-            })?;
+        if workers.each().any(|it| it.has_sums && !it.shares.is_empty()) {
+            workers.run(
+                generation,
+                workers.threads(),
+                |Workspace { blocks, has_sums, shares, .. }| {
+                    if *has_sums { shares.bin(&self.room.shares, self.sums_in(blocks)) } else { Ok(()) }
+                },
+            )?;
         }
         merge_threads(replicas, self.sum_blocks.iter().sum())?;
-        for mut worker in replicas.workers.each() {
-            let workspace = &mut worker.workspace;
+        for mut workspace in replicas.workers.each() {
             if std::mem::take(&mut workspace.has_sums) {
                 let own = self.sums_in(&mut workspace.blocks);
                 let mut added = self.step.instructions.iter().zip(own).filter(|(_, own)| !own.is_empty());

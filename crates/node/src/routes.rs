@@ -153,7 +153,7 @@ impl Lists {
 pub(crate) struct Awaited(u32);
 
 impl Awaited {
-    fn new(row: u32, terms: usize) -> Self {
+    pub fn new(row: u32, terms: usize) -> Self {
         Self(row << 1 | u32::from(terms > NARROW_TERMS))
     }
 
@@ -181,7 +181,7 @@ pub(crate) struct Routes {
     pub local: Lists,
     /// A list for each vertex of another partition that has terms here, by owner and id.
     pub remote: Lists,
-    /// The lists that are summed apart from the rounds, longest first.
+    /// The lists that are summed apart from the rest, longest first.
     pub longest: Vec<List>,
     /// The first of `remote` for each tile, by rank, and then their number.
     first_lists: Vec<usize>,
@@ -198,7 +198,7 @@ pub(crate) struct Routes {
     planned: Flow,
 }
 
-/// What passes through [relays](crate::relays). A relay has a remote list for each of its rack's sums, be it empty.
+/// What passes through [relays](stratum_plan::Racks). A relay has a remote list for each of its rack's sums, be it empty.
 #[derive(Default, Hash)]
 struct Relaying {
     /// The position of each remote list's destination. Every generation tells them to the relays, which may be new.
@@ -399,6 +399,11 @@ impl Routes {
     /// The lists of `remote` that are for some tiles, given by rank.
     pub fn lists_for(&self, ranks: Range<usize>) -> Range<usize> {
         self.first_lists[ranks.start]..self.first_lists[ranks.end]
+    }
+
+    /// The rank of the tile that one of `remote` is for.
+    pub fn rank_of(&self, list: usize) -> usize {
+        self.first_lists.partition_point(|&first| first <= list) - 1
     }
 
     /// The partial sums that a partition sends for the rows of some owned tiles.

@@ -11,12 +11,8 @@ use bytemuck::Pod;
 use serde::Serialize;
 use stratum_base::{Corrupt, progress};
 use stratum_kernels::checksum::{self, Seal};
-use stratum_kernels::scaled;
 use stratum_model::twice::twice;
 use xxhash_rust::xxh3::xxh3_64;
-
-/// How many rows ahead one that will be written over is asked for.
-const ROWS_AHEAD: usize = 2;
 
 pub(crate) fn seal_of(checksum: u32) -> Seal {
     1 << 32 | Seal::from(checksum)
@@ -137,22 +133,6 @@ impl<'a> Blocks<'a> {
             progress::note();
             Verifier::new(std::mem::take(seal)).read(rows).finish()
         })
-    }
-
-    /// Does the same a row at a time, giving each to `write` with its number. A row is fetched a few rows early,
-    /// so that waiting for it overlaps whatever `write` waits for.
-    pub fn overwrite(&mut self, width: usize, mut write: impl FnMut(usize, &mut [f32])) -> Result<()> {
-        let blocks = self.rows.chunks_mut(self.block_words).zip(&mut *self.seals);
-        for ((rows, seal), first) in blocks.zip((0..).step_by(self.block_words / width)) {
-            let mut verifier = Verifier::new(std::mem::take(seal));
-            for (at, row) in (first..).zip(rows.chunks_exact_mut(width)) {
-                scaled::fetch(row, ROWS_AHEAD, width);
-                verifier.read(row);
-                write(at, row);
-            }
-            verifier.finish()?;
-        }
-        Ok(())
     }
 
     /// Gives each row to `write` with its number, [twice](checksum::twice).

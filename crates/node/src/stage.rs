@@ -67,7 +67,7 @@ pub(crate) fn work(
     shard::load(shards, &cell.setup.model, version, mirrors)?;
     memory.sums.clear_gradients();
     memory.parking.clear();
-    cell.workers.each().for_each(|mut worker| worker.workspace.has_sums = false);
+    cell.workers.each().for_each(|mut workspace| workspace.has_sums = false);
     generation.reporter.send(&Report::Running { generation: generation.number });
     let setup = &cell.setup;
     let mut trainer = Trainer {

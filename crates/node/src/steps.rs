@@ -11,7 +11,7 @@ use stratum_base::lock;
 use stratum_model::formula::{Bound, Program};
 use stratum_model::rounding::TermBias;
 use stratum_model::rows::Context;
-use stratum_model::{Op, OpNode, Packed, State, Weights};
+use stratum_model::{Op, OpNode, Packed, Param, State, Weights};
 use stratum_plan::{Instruction, Move, Room, Routine, Step, Work};
 
 use crate::arithmetic;
@@ -19,14 +19,13 @@ use crate::block::Held;
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
 use crate::decoder::Pairing;
-use crate::exchange::{Exchange, Scales};
+use crate::exchange::{Columns, Exchange, Fused, Scales};
 use crate::formulas::return_messages;
 use crate::fusing;
-use crate::messages::Columns;
-use crate::mirrors::Totals;
 use crate::pass::{Pass, Prediction};
 use crate::pool::Matrix;
 use crate::seals::{Blocks, ensure_intact};
+use crate::sums::Sums;
 use crate::timeline::Timeline;
 use crate::workers::Workspace;
 
@@ -66,8 +65,13 @@ impl<'a> Steps<'a> {
         let tag = run.batch.unwrap_or(run.version);
         let _timer = timeline.time(run.name, tag);
         arithmetic::begin_routine();
-        let mut steps = run.routine.steps.iter().enumerate().peekable();
+        let (mut steps, last_gradients) =
+            (run.routine.steps.iter().enumerate().peekable(), self.last_gradients(memory));
         while let Some((at, step)) = steps.next() {
+            last_gradients
+                .get(steps.len())
+                .into_iter()
+                .for_each(|&last| memory.sums.expect_no_gradient_after(last));
             ensure!(self.acquire(step, slots), "the budget lacks a matrix");
             let fused =
                 steps.next_if(|(_, next)| self.can_fuse(step, next, memory) && self.acquire(next, slots));
@@ -102,11 +106,7 @@ impl<'a> Steps<'a> {
             }
             self.finish_mean(fused.unwrap_or(step), memory)?;
             timeline.add_wait("link", self.cell.workers.take_link_wait(), tag);
-            timeline.add_wait(
-                "disk",
-                self.cell.spill.take_wait() / self.cell.workers.wakers.len() as u32,
-                tag,
-            );
+            timeline.add_wait("disk", self.cell.spill.take_wait() / self.cell.workers.threads() as u32, tag);
             for (index, &Move { slot, .. }) in due(&run.routine.parks) {
                 let (_timer, matrix) = (timeline.time("hand-off", tag), slots[slot].as_ref());
                 memory.parking.park(self.replicas, tag, index, matrix.expect("it is not yet released"))?;
@@ -118,6 +118,32 @@ impl<'a> Steps<'a> {
                 .for_each(|&slot| slots[slot] = None);
         }
         self.check_pool()
+    }
+
+    /// For each step of a backward pass that trains, counted from the end: the last parameter whose gradient it or a
+    /// later step adds to.
+    fn last_gradients(&self, memory: &Memory) -> Vec<Option<Param>> {
+        let Run { routine, prediction, .. } = self.run;
+        if !std::ptr::eq(routine, &self.cell.program.backward) || prediction.is_some() {
+            return Vec::new();
+        }
+        let of_node = |node: &OpNode| {
+            let formula = node.op.formula().filter(|_| matches!(node.op, Op::MessagesGradient(_)));
+            let of_formula =
+                formula.and_then(|it| it.gradients().chain(it.transform().map(|it| it.weight)).max());
+            node.op.gradient_of().max(of_formula)
+        };
+        let of_step =
+            |step: &Step| match step.is_pass() || step.exchange().is_some() || memory.decoder.is_none() {
+                true => step.nodes().map(of_node).max().flatten(),
+                // It may be the decoder's.
+                false => Some(Param(usize::MAX)),
+            };
+        let mut last = None;
+        Vec::from_iter(routine.steps.iter().rev().map(|step| {
+            last = last.max(of_step(step));
+            last
+        }))
     }
 
     /// Makes the mean that a pass has summed for, if any.
@@ -133,8 +159,8 @@ impl<'a> Steps<'a> {
         let (Replicas { workers, generation, .. }, Cell { pool, layout, part, .. }) =
             (self.replicas, self.cell);
         pool.unchecked().try_for_each(|matrix| {
-            let rounds = matrix.pieces(layout.round_tiles * part.tile_rows * matrix.width);
-            workers.share(generation, rounds, |_, words| matrix.verify(words))
+            let chunks = matrix.pieces(layout.exchanging.chunk_tiles * part.tile_rows * matrix.width);
+            workers.share(generation, chunks, |_, words| matrix.verify(words))
         })
     }
 
@@ -168,7 +194,6 @@ impl<'a> Steps<'a> {
         Exchange {
             replicas,
             part,
-            round_tiles: layout.round_tiles,
             op: &node.op,
             edges,
             width: node.width,
@@ -197,19 +222,21 @@ impl<'a> Steps<'a> {
         slots: &mut Slots,
         memory: &mut Memory,
     ) -> Result<()> {
-        let Memory { scales, told, state, packed, .. } = memory;
+        let Memory { scales, sums, told, state, packed, .. } = memory;
         let output = step.written().next().expect("an exchange has a result");
         let mut out = slots[output].take().expect("it was acquired");
         let inputs =
             Vec::from_iter(step.read().flat_map(|slot| &slots[slot]).map(|m| Columns(&m.rows, m.width)));
         let exchange = self.exchange(node, bias, &Vec::from_iter(inputs.iter().map(|input| input.0)));
         match (&node.op, &inputs[1..]) {
-            (Op::Aggregate(_), _) => exchange.run(&mut out, scales, told)?,
+            (Op::Aggregate(_), _) => exchange.sum(out.sides(), None, (scales, sums), told)?,
             (Op::Messages(_), _) => self.with_formula(node, state, packed, |bound| {
-                exchange.send_messages(&mut out, bound, &inputs[..node.inputs.len()], told, scales)
+                exchange.send_messages(&mut out, bound, &inputs[..node.inputs.len()], told, (scales, sums))
             })?,
             (Op::Maximum(_), &[Columns(names, _)]) => exchange.maximum(&mut out, names)?,
-            (op, &[beside, own, _]) => exchange.sum_messages(&mut out, op, [beside, own], told, scales)?,
+            (op, &[beside, own, _]) => {
+                exchange.sum_messages(&mut out, op, [beside, own], told, (scales, sums))?
+            }
             (other, _) => unreachable!("{other:?} is no exchange"),
         }
         slots[output] = Some(out);
@@ -345,7 +372,14 @@ impl<'a> Steps<'a> {
         if let Some((exchange, node)) = exchange.and_then(|step| Some((step, step.exchange()?))) {
             let inputs = Vec::from_iter(exchange.read().map(|slot| read[slot]));
             let (slot, out) = sum.expect("it was acquired");
-            self.fuse(&self.exchange(node, bias, &inputs), &pass, slot, out, scales, [told, hub_sums])?;
+            self.fuse(
+                &self.exchange(node, bias, &inputs),
+                &pass,
+                slot,
+                out,
+                (scales, sums),
+                [told, hub_sums],
+            )?;
         } else {
             pass.run(self.replicas, 0..part.blocks())?;
         }
@@ -361,23 +395,16 @@ impl<'a> Steps<'a> {
         pass: &Pass<'p>,
         slot: usize,
         out: &'p mut Matrix,
-        scales: &mut Scales,
-        [told, hub_sums]: [&mut [f32]; 2],
+        memory: (&mut Scales, &mut Sums),
+        [told, hub_room]: [&mut [f32]; 2],
     ) -> Result<()> {
-        let (part, width) = (&self.cell.part, out.width);
-        let (sides, totals) = (out.sides(), Totals::copied(exchange, width, hub_sums));
-        let run = |workspace: &mut Workspace, first: usize, blocks: Blocks<'p>| {
+        let width = out.width;
+        let run = &|workspace: &mut Workspace, first: usize, blocks: Blocks<'p>| {
             let count = blocks.seals.len();
             let each = blocks.runs(1).map(|block| Held::Exclusive(block.rows, &mut block.seals[0]));
             pass.lend(slot, width, each, first);
             pass.run_blocks(workspace, first..first + count)
         };
-        let arrived =
-            |workspace: &mut Workspace, index, block| run(workspace, part.tiles.len() + index, block);
-        exchange.sum(sides, (&totals, arrived), scales, told, |workspace, round, sums| {
-            totals.keep(round, sums.rows);
-            run(workspace, round * exchange.round_tiles, sums)
-        })?;
-        totals.verify()
+        exchange.sum(out.sides(), Some(Fused { run, hub_room }), memory, told)
     }
 }

@@ -5,15 +5,16 @@ use std::ops::Range;
 
 use anyhow::Result;
 use bytemuck::Zeroable;
-use stratum_base::progress;
-use stratum_kernels::Pages;
-use stratum_kernels::binned::{self, Block};
+use stratum_base::{Partition, progress};
+use stratum_kernels::binned::{self, BLOCK_SUMS, Block};
+use stratum_kernels::{Pages, checksum};
 use stratum_model::means::{self, Means};
+use stratum_model::twice::alike_twice;
 use stratum_model::{Model, Param, Value, Weights};
-use stratum_plan::{Layout, Work};
+use stratum_plan::{Layout, SENT_GRADIENT_BYTES, Work};
 
-use crate::collective::{Replicas, check_sums};
-use crate::seals::Guarded;
+use crate::collective::{Replicas, check_sums, split};
+use crate::seals::{Guarded, ensure_intact};
 
 /// One thread merges this many blocks in about the time that others take to wake.
 const FEW_BLOCKS: usize = 256;
@@ -45,6 +46,10 @@ pub(crate) struct Sums {
     gradients: Pages<Block>,
     /// Where each of those is in `gradients`.
     ranges: Vec<(Param, Range<usize>)>,
+    /// The backward pass will add nothing more to the blocks from this one on.
+    first_final: usize,
+    /// The runs of those that have gone to the replicas that add them up, from the last.
+    sent: Vec<Range<usize>>,
     /// What the batches in flight measure of their rounding, end to end, and how many they are.
     rounding: Vec<Block>,
     in_flight: usize,
@@ -62,6 +67,8 @@ impl Sums {
             tally: Pages::new(layout.tally_blocks)?,
             gradients: Pages::new(end)?,
             ranges,
+            first_final: end,
+            sent: Vec::new(),
             rounding: vec![Block::zeroed(); layout.in_flight * layout.rounding_blocks],
             in_flight: layout.in_flight,
         })
@@ -83,9 +90,12 @@ impl Sums {
 
     /// The sums of the stage's parameters that are `wanted`, in order, for work that adds to them directly.
     pub fn gradients(&mut self, wanted: impl Fn(Param) -> bool) -> Vec<&mut [Block]> {
-        let mut rest = &mut self.gradients[..];
+        let unsent = self.unsent();
+        let mut rest = &mut self.gradients[..unsent];
         let each = self.ranges.iter().map(|(param, range)| (*param, rest.split_off_mut(..range.len())));
-        each.filter_map(|(param, sums)| sums.filter(|_| wanted(param))).collect()
+        each.filter(|&(param, _)| wanted(param))
+            .map(|(_, sums)| sums.expect("it has not been sent"))
+            .collect()
     }
 
     /// How many blocks some work adds to.
@@ -120,30 +130,112 @@ impl Sums {
 
     /// Adds what one thread's `work` came to.
     pub fn merge(&mut self, work: &Work, batch: Option<u64>, more: &[Block]) -> Result<()> {
+        let unsent = self.unsent();
         let sums = match (work, batch, self.gradient_range(work)) {
             (Work::Measure(gauge), Some(batch), _) => &mut self.rounding(batch)[gauge.blocks()],
-            (.., Some(range)) => &mut self.gradients[range],
+            (.., Some(range)) => &mut self.gradients[..unsent][range],
             _ => &mut self.tally,
         };
         binned::merge(sums, more);
         check_sums(more)
     }
 
+    /// How many of the first blocks of gradients have not been sent.
+    fn unsent(&self) -> usize {
+        self.sent.last().map_or(self.gradients.len(), |run| run.start)
+    }
+
+    /// Notes that the backward pass will add to no gradient after that of this parameter, or to none at all.
+    pub fn expect_no_gradient_after(&mut self, last: Option<Param>) {
+        let open = self.ranges.partition_point(|&(param, _)| Some(param) <= last);
+        self.first_final = self.ranges[..open].last().map_or(0, |(_, blocks)| blocks.end);
+    }
+
+    /// The final gradients that have not been sent, if they are worth a frame on each link. The caller must send them.
+    pub fn take_final(&mut self, replicas: Replicas) -> Result<&mut [Block]> {
+        let (run, partitions) = (self.first_final..self.unsent(), replicas.partitions().len());
+        if partitions == 1 || run.len() * size_of::<Block>() < partitions * SENT_GRADIENT_BYTES {
+            return Ok(&mut []);
+        }
+        self.sent.push(run.clone());
+        check_sums(&self.gradients[run.clone()]).map(|()| &mut self.gradients[run])
+    }
+
+    /// The parts of the gradient that a replica adds up: each one's parameter, its entries, and its first block.
+    fn parts_of(
+        &self,
+        replicas: Replicas,
+        owner: Partition,
+        gradient: &Weights,
+    ) -> Vec<(Param, Range<usize>, usize)> {
+        let shares = self.sent.iter().map(|run| replicas.share_of(owner, run.clone()));
+        let parts = shares.flat_map(|share| {
+            let later = &self.ranges[self.ranges.partition_point(|(_, blocks)| blocks.end <= share.start)..];
+            later.iter().take_while(move |(_, blocks)| blocks.start < share.end).map(
+                move |(param, blocks)| {
+                    let cuts @ [first, _] = [share.start.max(blocks.start), share.end.min(blocks.end)];
+                    let [start, end] =
+                        cuts.map(|block| gradient[*param].len().min((block - blocks.start) * BLOCK_SUMS));
+                    (*param, start..end, first)
+                },
+            )
+        });
+        parts.collect()
+    }
+
     /// Adds up all replicas' gradients, rounds them into `gradient`, and starts again from nothing.
     /// Returns the checksum of what it wrote.
     pub fn finish_gradient(&mut self, replicas: Replicas, gradient: &mut Weights) -> Result<u32> {
-        replicas.all_reduce(&mut self.gradients)?;
-        let rounded = self
-            .ranges
-            .iter()
-            .map(|(param, range)| gradient.finish_gradient(*param, &self.gradients[range.clone()]));
-        let checksum = progress::bounded(|| rounded.fold(0, u32::wrapping_add));
+        let (me, unsent) = (replicas.mesh.me, self.unsent());
+        replicas.reduce_shares(&mut self.gradients[..unsent])?;
+        self.sent.push(0..unsent);
+        let parts =
+            Vec::from_iter(replicas.partitions().map(|owner| self.parts_of(replicas, owner, gradient)));
+        // No other replica rounds these, so a slip would not show in their digests.
+        let own = progress::bounded(|| {
+            alike_twice("a rounded gradient", |_| {
+                parts[me.index()].iter().fold(0u32, |sum, (param, entries, first)| {
+                    sum.wrapping_add(binned::round_all(
+                        &mut gradient[*param][entries.clone()],
+                        &self.gradients[*first..],
+                    ))
+                })
+            })
+        })?;
         check_sums(&self.gradients)?;
+        let others = if parts.len() > 1 { self.swap_parts(replicas, &parts, (gradient, own))? } else { 0 };
         self.clear_gradients();
-        Ok(checksum)
+        Ok(own.wrapping_add(others))
+    }
+
+    /// Gives the others this replica's `parts` of the gradient, which have the checksum `own`, and fills theirs. Returns
+    /// the checksum of those. They pass through the sums' room.
+    fn swap_parts(
+        &mut self,
+        replicas: Replicas,
+        parts: &[Vec<(Param, Range<usize>, usize)>],
+        (gradient, own): (&mut Weights, u32),
+    ) -> Result<u32> {
+        let lengths = |owner: usize| parts[owner].iter().map(|(_, entries, _)| entries.len());
+        let (me, room) = (replicas.mesh.me.index(), bytemuck::cast_slice_mut(&mut self.gradients));
+        let mut shares = split(room, (0..parts.len()).map(|owner| lengths(owner).sum()));
+        for ((param, entries, _), copy) in parts[me].iter().zip(split(shares[me], lengths(me))) {
+            copy.copy_from_slice(&gradient[*param][entries.clone()]);
+        }
+        let others = replicas.broadcast(shares.iter_mut().map(|share| &mut **share).collect())?;
+        ensure_intact(checksum::words(shares[me]) == own, "a gradient")?;
+        for (owner, share) in shares.into_iter().enumerate().filter(|&(owner, _)| owner != me) {
+            progress::note();
+            for ((param, entries, _), part) in parts[owner].iter().zip(split(share, lengths(owner))) {
+                gradient[*param][entries.clone()].copy_from_slice(part);
+            }
+        }
+        Ok(others)
     }
 
     pub fn clear_gradients(&mut self) {
         progress::bounded(|| binned::clear(&mut self.gradients));
+        self.first_final = self.gradients.len();
+        self.sent.clear();
     }
 }

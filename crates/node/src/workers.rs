@@ -9,44 +9,38 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use stratum_base::{lock, progress};
 use stratum_kernels::Pages;
 use stratum_kernels::binned::Block;
-use stratum_plan::{Banding, Layout, STACK_BYTES};
-use stratum_wire::Waker;
+use stratum_plan::{Exchanging, Layout, STACK_BYTES};
+use stratum_wire::Poller;
 
 use crate::arithmetic;
+use crate::flow::room_of;
 use crate::generation::Generation;
-use crate::relays::RelayBuffers;
 use crate::shares::Shares;
 
-/// How long the calling thread waits for the others before it sleeps. On a small graph, being woken would take
-/// as long as the work.
-const WAKEFUL: Duration = Duration::from_micros(200);
+/// How long a thread waits for the others before it sleeps. On a small graph, being woken would take as long as the work.
+pub(crate) const WAKEFUL: Duration = Duration::from_micros(200);
 
-/// What a thread needs to make frames, or to take them.
-pub(crate) struct FrameBuffers {
+/// What a thread needs for a few rows.
+pub(crate) struct RowBuffers {
+    /// Room for a frame of a hand-off, or for as much of an exchange's own terms.
     pub frame: Pages<u32>,
-    /// One row of 32-bit sums.
+    /// One row of 32-bit sums, and one of 64 bits for each of the longest lists.
     pub narrow: Pages<i32>,
     pub wide: Pages<i64>,
 }
 
-impl FrameBuffers {
-    fn new(layout: &Layout, wide_sums: usize) -> Result<Self> {
-        let (frame, narrow) = (Pages::new(layout.frame_words)?, Pages::new(layout.widest_exchange)?);
-        Ok(Self { frame, narrow, wide: Pages::new(wide_sums)? })
-    }
-
+impl RowBuffers {
     /// The start of the frame's buffer, as `len` of any plain type.
     pub fn frame_of<T: bytemuck::Pod>(&mut self, len: usize) -> &mut [T] {
-        let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut self.frame);
-        bytemuck::cast_slice_mut(&mut bytes[..len * size_of::<T>()])
+        room_of(&mut self.frame, len)
     }
 }
 
-/// What a thread needs for passes, and for receiving.
+/// All that is one thread's own.
 pub(crate) struct Workspace {
-    pub buffers: FrameBuffers,
-    /// A round's sums, before they are rounded to 8 bits.
-    pub totals: Pages<f32>,
+    /// The thread's position in the workers.
+    pub number: usize,
+    pub buffers: RowBuffers,
     pub scratch: Pages<f32>,
     pub tile_buffers: Pages<f32>,
     pub blocks: Pages<Block>,
@@ -55,66 +49,67 @@ pub(crate) struct Workspace {
     pub shares: Shares,
 }
 
-/// All that is one thread's own.
-pub(crate) struct Worker {
-    /// The thread's position in the workers.
-    pub number: usize,
-    pub workspace: Workspace,
-    /// Where it makes the frames that it sends.
-    pub outbox: FrameBuffers,
-}
-
 /// All of a node's threads. The one that calls [`Workers::run`] is among them.
 pub(crate) struct Workers {
     pool: ThreadPool,
-    all: Vec<Mutex<Worker>>,
-    /// What wakes each thread from waiting on its links.
-    pub wakers: Vec<Waker>,
+    all: Vec<Mutex<Workspace>>,
+    /// What they sleep on in a [flow](crate::flow).
+    pub poller: Poller,
+    pub exchanging: Exchanging,
+    /// The buffers for frames to replicas, and then as many for frames from them.
+    pub frames: Vec<Mutex<Pages<u32>>>,
     pub frame_bytes: usize,
-    pub relayed: RelayBuffers,
-    pub banding: Banding,
-    /// Room for the wide totals of all [bands](crate::bands).
-    pub band_sums: Mutex<Pages<i64>>,
+    /// Room for the totals that cannot build up in an exchange's result.
+    pub pages: Mutex<Pages<i64>>,
+    /// Room for the finished rows that it passes on as a relay.
+    pub held_totals: Mutex<Pages<f32>>,
     /// What the mean thread has lost to links, and no timeline has yet been told.
     link_wait: Mutex<Duration>,
 }
 
 impl Workers {
     pub fn new(layout: &Layout, threads: usize) -> Result<Self> {
-        let worker = |number| {
-            let workspace = Workspace {
-                buffers: FrameBuffers::new(layout, layout.wide_sums)?,
-                totals: Pages::new(layout.narrow_sums)?,
+        let exchanging = layout.exchanging;
+        let workspace = |number| {
+            let [frame, narrow, wide] = exchanging.thread_words();
+            Ok(Mutex::new(Workspace {
+                number,
+                buffers: RowBuffers {
+                    frame: Pages::new(frame)?,
+                    narrow: Pages::new(narrow)?,
+                    wide: Pages::new(wide)?,
+                },
                 scratch: Pages::new(layout.scratch_words)?,
                 tile_buffers: Pages::new(layout.tile_buffer_words)?,
                 blocks: Pages::new(layout.pass_blocks)?,
                 has_sums: false,
                 shares: Shares::new(layout.share_words)?,
-            };
-            Ok(Mutex::new(Worker {
-                number,
-                workspace,
-                outbox: FrameBuffers::new(layout, layout.widest_exchange)?,
             }))
         };
+        let frames = (0..2 * exchanging.frames).map(|_| Pages::new(exchanging.frame_words).map(Mutex::new));
         let builder = ThreadPoolBuilder::new().num_threads((threads - 1).max(1)).stack_size(STACK_BYTES);
         let builder =
             builder.start_handler(|_| progress::start_watching()).exit_handler(|_| progress::stop_watching());
         Ok(Self {
             pool: builder.thread_name(|index| format!("worker-{index}")).build()?,
-            all: (0..threads).map(worker).collect::<Result<_>>()?,
-            wakers: (0..threads).map(|_| Waker::new()).collect::<Result<_, _>>()?,
-            frame_bytes: 4 * layout.frame_words,
-            relayed: RelayBuffers::new(layout)?,
-            banding: layout.banding,
-            band_sums: Mutex::new(Pages::new(layout.banding.all_wide_sums())?),
+            all: (0..threads).map(workspace).collect::<Result<_>>()?,
+            poller: Poller::new()?,
+            exchanging,
+            frames: frames.collect::<Result<_, _>>()?,
+            frame_bytes: 4 * exchanging.frame_words,
+            pages: Mutex::new(Pages::new(exchanging.all_pages * exchanging.width)?),
+            held_totals: Mutex::new(Pages::new(exchanging.held_words)?),
             link_wait: Mutex::default(),
         })
     }
 
-    /// Notes that the threads have waited this long for links, all together.
-    pub fn count_link_wait(&self, total: Duration) {
-        *lock(&self.link_wait) += total / self.all.len() as u32;
+    pub fn threads(&self) -> usize {
+        self.all.len()
+    }
+
+    /// Notes that the mean thread has waited this long for links.
+    pub fn count_link_wait(&self, mean: Duration) {
+        *lock(&self.link_wait) += mean;
     }
 
     /// How long the mean thread has waited for links since the last call.
@@ -122,8 +117,8 @@ impl Workers {
         std::mem::take(&mut lock(&self.link_wait))
     }
 
-    /// Each thread's worker, between runs.
-    pub fn each(&self) -> impl Iterator<Item = MutexGuard<'_, Worker>> {
+    /// Each thread's workspace, between runs.
+    pub fn each(&self) -> impl Iterator<Item = MutexGuard<'_, Workspace>> {
         self.all.iter().map(lock)
     }
 
@@ -133,7 +128,7 @@ impl Workers {
         &self,
         generation: &Generation,
         threads: usize,
-        work: impl Fn(&mut Worker) -> Result<()> + Sync,
+        work: impl Fn(&mut Workspace) -> Result<()> + Sync,
     ) -> Result<()> {
         let work = |worker| _ = work(&mut lock(worker)).inspect_err(|error| generation.fail(error));
         let (others, finished) = (&self.all[1..threads.clamp(1, self.all.len())], &AtomicUsize::new(0));
@@ -174,9 +169,7 @@ impl Workers {
         let mut left = self.all.len();
         while left > 1 {
             let kept = left.div_ceil(2);
-            self.run(generation, left - kept, |worker| {
-                take_in(&mut worker.workspace, &mut lock(&self.all[kept + worker.number]).workspace)
-            })?;
+            self.run(generation, left - kept, |own| take_in(own, &mut lock(&self.all[kept + own.number])))?;
             left = kept;
         }
         Ok(())
@@ -190,9 +183,7 @@ impl Workers {
         work: impl Fn(&mut Workspace, T) -> Result<()> + Sync,
     ) -> Result<()> {
         let (threads, tasks) = (tasks.len(), Queue::new(tasks));
-        self.run(generation, threads, |worker| {
-            tasks.drain(generation, |task| work(&mut worker.workspace, task))
-        })
+        self.run(generation, threads, |workspace| tasks.drain(generation, |task| work(workspace, task)))
     }
 }
 

@@ -13,12 +13,13 @@ use stratum_kernels::{Pages, packing};
 use stratum_model::curves::{Curves, Key};
 use stratum_model::{Model, Objective, Op, Optimizer, State};
 
+use crate::exchanging::Exchanging;
 use crate::fetching::Fetching;
 use crate::grid::{Counts, Plan};
 use crate::outline::Outline;
 use crate::parking::Parked;
 use crate::program::{Matrices, Program, Shape, Step, held_bytes};
-use crate::racks::{LANE_FRAMES, Racks};
+use crate::racks::Racks;
 use crate::schedule::in_flight;
 
 /// The stack of each of a node's threads.
@@ -26,9 +27,6 @@ pub const STACK_BYTES: usize = 256 << 10;
 
 /// Spilled tiles start and end on a multiple of this, as direct I/O requires.
 pub const DISK_BLOCK_BYTES: usize = 4096;
-
-/// The most lists of neighbours that are summed apart from an exchange's rounds.
-pub const MOST_LONG_LISTS: usize = 32;
 
 /// The program and its libraries as mapped, the main stack, a few small threads and the allocator's slack.
 /// Nodes run the program that plans, and its size depends on how it was built.
@@ -70,24 +68,6 @@ const MOST_FOR_ALL_LINKS_BYTES: usize = 48 << 20;
 
 /// But each needs room for two of the largest packets.
 const TWO_PACKETS_BYTES: usize = 128 << 10;
-
-/// About how many entries of its own rows a thread sums in one round of an exchange. They stay in cache.
-const ROUND_WORDS: usize = 256 << 10;
-
-/// A small graph gets smaller rounds, down to this, so that it has enough of them for many threads.
-const LEAST_ROUND_WORDS: usize = 8 << 10;
-const ROUNDS_WANTED: usize = 128;
-
-/// A round costs a packet to every other partition and one back, however little they hold. So it has this much for each.
-const ROUND_WORDS_A_PARTITION: usize = 4 << 10;
-
-/// The most rows in a band, and the fewest bands that there are for each thread.
-const BAND_ROWS: usize = 16 << 10;
-const LEAST_BANDS: usize = 3;
-
-/// A band has room for one wide total in so many rows. A round that has more than all of that room is in no band.
-const ROWS_A_WIDE_TOTAL: usize = 12;
-const LEAST_WIDE_TOTALS: usize = 64;
 
 /// The tiles' shares of a gradient that a thread sets aside are at most this part of its own share of a matrix.
 const MATRIX_WORDS_A_SHARE_WORD: usize = 16;
@@ -196,32 +176,6 @@ impl<'a> Workload<'a> {
     }
 }
 
-/// How a partition's own terms are summed ahead of an exchange's rounds, in *bands* of many rounds. The default, for a
-/// partition with few rounds, is no bands.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Banding {
-    /// The most rounds in a band.
-    pub rounds: usize,
-    /// The 64-bit sums that a band has room for.
-    pub wide_sums: usize,
-    /// The bands that may be under way or waiting: one for each thread, and the one whose rounds are being taken.
-    bands: usize,
-}
-
-impl Banding {
-    /// For so many `threads`, and so many `rounds` of `round_rows` rows of `width`.
-    pub fn new(threads: usize, rounds: usize, round_rows: usize, width: usize) -> Self {
-        let rounds = (rounds / (LEAST_BANDS * threads)).min(BAND_ROWS / round_rows);
-        let wide_sums = width * LEAST_WIDE_TOTALS.max(rounds * round_rows / ROWS_A_WIDE_TOTAL);
-        if rounds > 1 { Self { rounds, wide_sums, bands: threads + 1 } } else { Self::default() }
-    }
-
-    /// The 64-bit sums of all bands.
-    pub fn all_wide_sums(&self) -> usize {
-        self.bands * self.wide_sums
-    }
-}
-
 /// The sizes of what a node allocates when it starts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
@@ -233,14 +187,8 @@ pub struct Layout {
     pub in_flight: usize,
     /// The pool of matrices.
     pub matrices: Matrices,
-    /// Tiles in a round of an exchange.
-    pub round_tiles: usize,
-    /// How an exchange sums ahead of its rounds.
-    pub banding: Banding,
-    /// Words in a frame's buffer. Each thread has one to send from and one to receive into.
-    pub frame_words: usize,
-    /// How many more such buffers the node has as a relay.
-    pub relay_frames: usize,
+    /// The buffers of its exchanges.
+    pub exchanging: Exchanging,
     /// The most that each link may have sent and not had acknowledged. It keeps a copy, to go on from after a cut.
     /// Together the links get at most half of a matrix, as a node with few rows has little to send.
     pub window_bytes: usize,
@@ -249,17 +197,11 @@ pub struct Layout {
     pub unread_bytes: usize,
     /// The most scales that any sum has for one vertex.
     pub scales_a_row: usize,
-    /// The width of the widest exchange. A frame is made one row of sums at a time.
-    pub widest_exchange: usize,
-    /// Each thread's 64-bit sums, for a whole round.
-    pub wide_sums: usize,
-    /// Each thread's 32-bit sums, for a round whose result is too narrow to hold them.
-    pub narrow_sums: usize,
     /// Words for what other partitions' vertices tell of the sums that are made for them.
     pub told_words: usize,
     /// The width of the sums that are delta-coded, if any are.
     pub delta_width: Option<usize>,
-    /// The eighths of each frame's sums that have references.
+    /// The eighths of each link's sums that have references.
     pub coded_eighths: usize,
     /// Bytes for the references of the sums and totals that are sent and received.
     pub reference_bytes: usize,
@@ -334,14 +276,6 @@ impl Layout {
     pub fn words(&self, shape: Shape) -> usize {
         shape.width * if shape.has_mirrors { self.rows } else { self.owned_rows }
     }
-
-    /// Tiles in a round, if no exchange of the stage is wider than `width`.
-    pub fn round_tiles(meta: &Meta, width: usize, partitions: u32) -> usize {
-        let (all_words, partitions) = (meta.vertices as usize * width, partitions as usize);
-        let worth_its_packets = (partitions * ROUND_WORDS_A_PARTITION).min(2 * all_words / partitions);
-        let words = (all_words / ROUNDS_WANTED).max(worth_its_packets).clamp(LEAST_ROUND_WORDS, ROUND_WORDS);
-        (words / (width * meta.tile_rows)).clamp(1, meta.tiles() as usize)
-    }
 }
 
 impl Demand<'_> {
@@ -350,8 +284,6 @@ impl Demand<'_> {
         let (Self { training, counts, threads, .. }, outline) = (self, &*self.outline);
         let (tile_rows, width) = (self.meta.tile_rows, outline.widest_exchange);
         let in_flight = in_flight(self.stage, self.stages, training.staleness);
-        let round_tiles = Layout::round_tiles(self.meta, width, self.partitions);
-        let round_rows = round_tiles * tile_rows;
 
         let on_disk = |width: usize| (4 * tile_rows * width).next_multiple_of(DISK_BLOCK_BYTES);
         let spilled_tile_bytes: Vec<_> = outline.spilled.iter().copied().map(on_disk).collect();
@@ -364,7 +296,6 @@ impl Demand<'_> {
             .iter()
             .map(|&words| binned::share_stride(words) * binned::shares_at_once(most_share_words, words))
             .max();
-        let banded_rounds = if outline.is_banded { counts.tiles as usize / round_tiles } else { 0 };
         let clipped = self.optimizer.clip_grad_norm.is_some();
         // A pass that is fused to an exchange writes new peaks and wanted columns while the exchange reads the old.
         let mut matrices = outline.held.matrices(in_flight, training.staleness > 0);
@@ -388,16 +319,10 @@ impl Demand<'_> {
             in_flight,
             matrices,
             hub_words: width * (hubs + counts.listed) as usize,
-            round_tiles,
-            banding: Banding::new(*threads, banded_rounds, round_rows, width),
-            frame_words: packing::room_for(2 * round_rows, width).max(packing::room_for(1, HANDOFF_WORDS)),
-            relay_frames: LANE_FRAMES * self.racks.most_lanes(),
+            exchanging: self.exchanging(),
             scales_a_row: outline.scales_a_row,
             window_bytes: share_of(ALL_WINDOWS_BYTES),
             unread_bytes: share_of(if self.tls { ALL_UNREAD_BYTES } else { ALL_WINDOWS_BYTES }),
-            widest_exchange: width,
-            wide_sums: round_rows * width,
-            narrow_sums: round_rows * outline.widest_rounded_exchange,
             told_words: outline.told_words * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
             delta_width,
             coded_eighths,
@@ -451,8 +376,6 @@ impl Demand<'_> {
         let held = held + self.outline.parked_matrices;
         // A checksum for each block, and a pass's list of what each block holds.
         let checksums = tiles * (8 * held + LOAN_BYTES * layout.matrices.values().sum::<usize>()) as u64;
-        let long_sums = MOST_LONG_LISTS as u64 * heap_bytes(8 * layout.widest_exchange as u64);
-        let band_sums = Pages::<i64>::bytes_for(layout.banding.all_wide_sums() as u64);
         let training = [
             ("activations", matrices.sum::<u64>() + checksums + 4 * layout.hub_words as u64),
             ("the next stage's stashes", layout.guest_bytes.next_multiple_of(DISK_BLOCK_BYTES) as u64),
@@ -465,7 +388,10 @@ impl Demand<'_> {
             ("messages", self.formula_bytes()),
             ("weights and optimizer", self.parameter_bytes(&layout)),
             ("learned embeddings", self.table_bytes(&layout)),
-            ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout) + long_sums + band_sums),
+            (
+                "threads' buffers",
+                self.threads as u64 * self.thread_bytes(&layout) + self.exchange_bytes(&layout.exchanging),
+            ),
         ];
         // What loading needs is freed before the rest is allocated.
         let [listed, copied] = Optimizer::listed_numbers(self.optimizer);
@@ -550,19 +476,14 @@ impl Demand<'_> {
             + names
     }
 
-    /// The references, the list of which frame has which, and the last wanted columns.
+    /// The references, and the last wanted columns.
     fn reference_bytes(&self, layout: &Layout) -> u64 {
-        let frames = u64::from(self.meta.tiles()) / layout.round_tiles as u64 + u64::from(self.partitions);
-        let of_totals = self.counts.totals().iter().sum::<u64>() / self.meta.tile_rows as u64
-            + 4 * u64::from(self.partitions);
-        // A relay has those of both kinds with each of its mates too.
-        let frames = frames * if self.racks.relays() { 6 } else { 1 };
         let kept = [layout.reference_bytes, 4 * layout.last_wanted_words]
             .map(|it| Pages::<i8>::bytes_for(it as u64));
-        layout.delta_width.map_or(0, |_| kept[0] + kept[1] + 64 * (frames + of_totals))
+        layout.delta_width.map_or(0, |_| kept[0] + kept[1])
     }
 
-    /// A relay's frames, and the lists of what passes through relays: as they are kept, and as they are agreed on.
+    /// A relay's lanes, and the lists of what passes through relays: as they are kept, and as they are agreed on.
     fn relay_bytes(&self, layout: &Layout) -> u64 {
         if !self.racks.relays() {
             return 0;
@@ -573,35 +494,20 @@ impl Demand<'_> {
         let kept = flows.iter().map(|it| 5 * it.rows_out + 4 * it.relayed_rows).sum::<u64>();
         let agreeing = flows.iter().map(|it| 8 * it.rows_out + 12 * it.relayed_rows);
         let totals = mirrors + mirrored + passed_on;
-        let legs = 512 * u64::from(self.partitions);
-        layout.relay_frames as u64 * (Pages::<u32>::bytes_for(layout.frame_words as u64) + legs)
-            + kept
-            + 4 * totals
-            + agreeing.fold(20 * totals, u64::max)
+        self.lane_bytes(&layout.exchanging) + kept + 4 * totals + agreeing.fold(20 * totals, u64::max)
     }
 
-    /// A thread has a frame and a row of sums for each way.
     fn thread_bytes(&self, layout: &Layout) -> u64 {
-        let words = [
-            layout.frame_words,
-            layout.frame_words,
-            layout.narrow_sums,
-            layout.scratch_words,
-            layout.tile_buffer_words,
-            layout.share_words,
-        ];
+        let words = [layout.scratch_words, layout.tile_buffer_words, layout.share_words];
         let loss = self.model.loss.as_ref().map_or(0, |loss| loss.scratch_bytes());
         let labels = 4 * self.meta.tile_rows * self.meta.labels.outputs()
             + loss
             + (layout.tally_blocks + self.objective_blocks()) * size_of::<Block>();
         words.map(|words| Pages::<f32>::bytes_for(words as u64)).iter().sum::<u64>()
-            + Pages::<i64>::bytes_for(layout.wide_sums as u64)
-            + Pages::<i64>::bytes_for(layout.widest_exchange as u64)
-            + 2 * Pages::<i32>::bytes_for(layout.widest_exchange as u64)
             + heap_bytes(dense::THREAD_BYTES as u64)
             + Pages::<Block>::bytes_for(layout.pass_blocks as u64)
             + (4 * PREDICTED_WORDS + NOTE_BYTES * self.outline.notes) as u64
-            + (STACK_BYTES + (32 << 10) + labels + 16 * layout.round_tiles * self.meta.tile_rows) as u64
+            + (STACK_BYTES + (32 << 10) + labels) as u64
     }
 
     fn graph_bytes(&self, layout: &Layout) -> u64 {
@@ -619,9 +525,9 @@ impl Demand<'_> {
                 // Until adopted edges have joined them, the lists know their destinations.
                 + if flow.adopted_edges > 0 { 4 * flow.rows_out } else { 0 }
         });
-        let rounds = 2 * 8 * (tiles + u64::from(self.partitions) * (counts.tiles + 64));
+        let indexes = 2 * 8 * (tiles + u64::from(self.partitions) * (counts.tiles + 64));
         let vertices = (layout.rows * size_of::<Vertex>()) as u64 + 4 * counts.mirrors + 8 * counts.mirrored;
-        lists.sum::<u64>() + rounds + vertices + 64 * tiles
+        lists.sum::<u64>() + indexes + vertices + 64 * tiles
     }
 
     fn delegated_bytes(&self, edges: u64) -> u64 {

@@ -113,7 +113,7 @@ pub struct Plan {
     /// Whether partial sums travel as differences from the layer before's, for which nodes keep references.
     #[serde(default)]
     pub delta_coding: bool,
-    /// If so, the eighths of each frame's sums that have no references and travel whole, to save memory.
+    /// If so, the eighths of each link's sums that have no references and travel whole, to save memory.
     #[serde(default)]
     pub uncoded_eighths: u8,
     /// Each node's place, by [`NodeId`].

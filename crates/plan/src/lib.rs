@@ -3,6 +3,7 @@
 
 mod budget;
 mod compile;
+mod exchanging;
 mod fetching;
 mod grid;
 mod mirrors;
@@ -15,16 +16,17 @@ mod room;
 mod schedule;
 
 pub use budget::{
-    Banding, Budget, DISK_BLOCK_BYTES, Demand, HANDOFF_WORDS, LINK_BYTES, Layout, MOST_LONG_LISTS,
-    MirrorWidths, PREDICTED_WORDS, STACK_BYTES, TLS_LINK_BYTES, Workload, delegated_edge_words,
+    Budget, DISK_BLOCK_BYTES, Demand, HANDOFF_WORDS, LINK_BYTES, Layout, MirrorWidths, PREDICTED_WORDS,
+    STACK_BYTES, TLS_LINK_BYTES, Workload, delegated_edge_words,
 };
+pub use exchanging::{CREDITS_A_QUOTA, Exchanging, MOST_LONG_LISTS, SENT_GRADIENT_BYTES};
 pub use fetching::{BatchSize, Fetching};
 pub use grid::{Cell, Counts, Flow, MOST_UNSAVED_EPOCHS, Plan};
 pub use mirrors::{Choices, Cover, ListedMirrors, MirrorIndex, VertexSet};
 pub use outline::Outline;
 pub use parking::{Move, Parked};
 pub use program::{Held, Instruction, Matrices, Place, Program, Routine, Shape, Step, Work};
-pub use racks::{LANE_FRAMES, MOST_LANES, Racks};
+pub use racks::{MOST_LANES, Racks};
 pub use room::Room;
 pub use schedule::{Action, epochs_in_flight, in_flight, schedule};
 pub use stratum_job::Stash;

@@ -33,11 +33,11 @@ pub struct Outline {
     pub(crate) rounding_blocks: usize,
 
     pub(crate) widest_exchange: usize,
-    pub(crate) widest_rounded_exchange: usize,
+    pub(crate) has_rounded_exchange: bool,
     pub(crate) delta_width: Option<usize>,
     pub(crate) scales_a_row: usize,
     pub(crate) told_words: usize,
-    /// Whether some exchange sums ahead of its rounds.
+    /// Whether some exchange may sum its own terms in bands.
     pub(crate) is_banded: bool,
     /// Each width of what exchanges read beside their rows.
     pub(crate) peak_and_mask_words: BTreeSet<usize>,
@@ -99,9 +99,7 @@ impl Outline {
             rounding_blocks: program.rounding.blocks(),
 
             widest_exchange: exchanges().map(|it| it.width).max().unwrap_or(1),
-            widest_rounded_exchange: most(
-                exchanges().filter(|it| it.types.result.is_rounded()).map(|it| it.width),
-            ),
+            has_rounded_exchange: exchanges().any(|it| it.types.result.is_rounded()),
             delta_width: routines().filter_map(Routine::delta_width).max(),
             scales_a_row: exchanges().map(OpNode::scales_a_row).max().unwrap_or(1),
             told_words: most(routines().flat_map(Routine::told_words)),

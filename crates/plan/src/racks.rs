@@ -12,9 +12,6 @@ use stratum_base::Partition;
 /// The most outsiders that one relay serves.
 pub const MOST_LANES: usize = 255;
 
-/// The frames that a relay holds for each lane. It fills one while the other waits for its link.
-pub const LANE_FRAMES: usize = 2;
-
 /// Runs of partitions. The default has all in one rack.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Racks {

@@ -4,10 +4,11 @@ use std::ops::{Add, Range};
 
 use serde::Serialize;
 use stratum_base::{Stage, progress};
+use stratum_kernels::binned::{BLOCK_SUMS, Block};
 use stratum_kernels::checksum::Seal;
 use stratum_kernels::packing::{FLOAT_HEADER_BITS, HEADER_BITS, TRAILER_WORDS};
 use stratum_model::rounding::Harm;
-use stratum_plan::{Counts, HANDOFF_WORDS, Stash, in_flight};
+use stratum_plan::{Counts, Exchanging, HANDOFF_WORDS, SENT_GRADIENT_BYTES, Stash, in_flight};
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
 use crate::delta_coding::{LINK_BOUND, MOST_SAVED_SHARE, SAVED_BITS, SAVED_OF_TOTALS, SAVED_OF_WANTED};
@@ -121,7 +122,11 @@ impl Layout<'_> {
     /// The part of them that is sums over vertices.
     pub fn summed_bytes(&self, work: &Work) -> f64 {
         let partitions = f64::from(self.split.partitions());
-        2.0 * (partitions - 1.0) * (work.summed_bytes / partitions + FRAME_OVERHEAD_BYTES as f64)
+        // The weights' gradients come back as float32.
+        let saved = work.parameters * (size_of::<Block>() / BLOCK_SUMS - size_of::<f32>()) as f64;
+        let frames = 2.0 + 2.0 * work.summed_bytes / partitions / SENT_GRADIENT_BYTES as f64;
+        (partitions - 1.0)
+            * ((2.0 * work.summed_bytes - saved) / partitions + frames * FRAME_OVERHEAD_BYTES as f64)
     }
 
     /// The rest. A sort of the held-out scores moves each key once, and takes seven all-to-alls.
@@ -150,11 +155,14 @@ impl Layout<'_> {
 
     /// The part that is partial sums, their requests, and totals.
     pub fn row_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
-        let (peers, largest) = (u64::from(self.split.partitions() - 1), self.largest_partition());
-        let (most_rounds, [totals_out, totals_in], mut bytes) =
-            (self.rounds(work, largest), counts.totals(), [0.0; 2]);
-        // A relay passes on a part of each frame of totals.
-        let short_frames = peers * if self.split.sizes.racks.relays() { largest.tiles } else { 1 };
+        let peers = u64::from(self.split.partitions() - 1);
+        let ([totals_out, totals_in], mut bytes, meta) =
+            (counts.totals(), [self.credit_bytes(work, counts); 2], &self.graph.meta);
+        let (width, streams) =
+            (work.widest_exchange.unwrap_or(1), peers << u8::from(self.split.sizes.racks.relays()));
+        let frame_words = Exchanging::frame_words(meta, width, self.split.partitions());
+        // A wide sum takes two of a frame's rows.
+        let full_frames = |rows: u64| rows / (Exchanging::frame_rows(frame_words, width) as u64 / 2);
         for (way, flow) in [counts.forward, counts.backward].into_iter().enumerate() {
             let sent = (flow.rows_out, [flow.bits_out, flow.byte_bits[0]], totals_out, flow.rows_in);
             let received = (flow.rows_in, [flow.bits_in, flow.byte_bits[1]], totals_in, flow.rows_out);
@@ -168,10 +176,10 @@ impl Layout<'_> {
                 let header_bits = 2 * HEADER_BITS as u64 * partial + FLOAT_HEADER_BITS as u64 * finished;
                 let counts_of_flips = u64::from(self.delta_coding.is_on) * answers;
                 *bytes += work.packed_pieces[way] * (header_bits as f64 / 8.0 + counts_of_flips as f64);
-                // Nothing takes more than a frame a round for each peer, and an empty one is not sent.
-                let [sums, requests] = [partial, answers].map(|rows| rows.min(peers * most_rounds));
-                let totals = finished.min(finished / self.graph.meta.tile_rows as u64 + short_frames);
-                let overhead = FRAME_OVERHEAD_BYTES * (2 * sums + 2 * requests + totals)
+                // Frames are full but for a stream's last, and for one before a long list.
+                let [sums, requests, totals] =
+                    [partial, answers, finished].map(|rows| rows.min(full_frames(rows) + 2 * streams));
+                let overhead = FRAME_OVERHEAD_BYTES * (2 * sums + 3 * requests + totals)
                     + 4 * TRAILER_WORDS as u64 * (sums + totals);
                 *bytes += work.exchanges[way] * overhead as f64;
             }
@@ -179,12 +187,26 @@ impl Layout<'_> {
         bytes
     }
 
+    /// The part of that which it takes only if its totals wait for room, or a relay's do: more credits, and the
+    /// frames that those cut short.
+    fn credit_bytes(&self, work: &Work, counts: &Counts) -> f64 {
+        let (partitions, relays) = (self.split.partitions(), self.split.sizes.racks.relays());
+        let (width, tiles) = (work.widest_exchange.unwrap_or(1), self.largest_partition().tiles as usize);
+        let credits = Exchanging::most_credits(&self.graph.meta, width, (partitions, relays), tiles) as u64;
+        // A relay's frames also end with its chunks, of which a credit has about two.
+        let frames = u64::from(partitions - 1) * credits * if relays { 4 } else { 1 };
+        let each = [counts.forward, counts.backward].map(|flow| frames.min(flow.rows_out.max(flow.rows_in)));
+        (work.exchanges[0] * each[0] as f64 + work.exchanges[1] * each[1] as f64)
+            * (2 * FRAME_OVERHEAD_BYTES + 4 * TRAILER_WORDS as u64) as f64
+    }
+
     /// What [`Self::exchanged_bytes`] should come to once rows are packed.
     fn expected_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
         let (gradient, most) = (self.gradient_bytes(work), self.exchanged_bytes(work, counts));
         let rows = [counts.forward, counts.backward].map(|flow| [flow.rows_out, flow.rows_in]);
         [0, 1].map(|end| {
-            let packed = self.programs.packed_share * (most[end] - gradient);
+            let packed =
+                self.programs.packed_share * (most[end] - gradient - self.credit_bytes(work, counts));
             let totals = SAVED_OF_TOTALS * counts.totals()[end] as f64;
             let saved_bits = |way: usize| {
                 let [sums, answers] = [end, 1 - end].map(|end| rows[way][end] as f64);
@@ -288,12 +310,12 @@ impl Layout<'_> {
         }
     }
 
-    /// The rounds in which a partition's sums are made. One thread takes a round through its pass.
-    fn rounds(&self, work: &Work, counts: &Counts) -> u64 {
-        let round_tiles = work.widest_exchange.map_or(1, |width| {
-            stratum_plan::Layout::round_tiles(&self.graph.meta, width, self.split.partitions())
+    /// The chunks in which a partition's sums are finished. One thread takes a chunk through its pass.
+    fn chunks(&self, work: &Work, counts: &Counts, threads: usize) -> u64 {
+        let chunk_tiles = work.widest_exchange.map_or(1, |width| {
+            Exchanging::chunk_tiles(&self.graph.meta, width, counts.tiles as usize, threads)
         });
-        counts.tiles.div_ceil(round_tiles as u64)
+        counts.tiles.div_ceil(chunk_tiles as u64)
     }
 
     /// Every exchange waits for the slowest class.
@@ -317,10 +339,10 @@ impl Layout<'_> {
         [effort.parallel.total() * flop + PREEMPTING * carrying, effort.disk_bytes * alone.disk_byte]
     }
 
-    /// How many of a node's threads have a round, on average.
+    /// How many of a node's threads have a chunk, on average.
     fn busy_threads(&self, class: &Class, work: &Work, counts: &Counts) -> f64 {
-        let rounds = self.rounds(work, counts).max(1);
-        rounds as f64 / rounds.div_ceil(class.threads.into()) as f64
+        let chunks = self.chunks(work, counts, class.threads as usize).max(1);
+        chunks as f64 / chunks.div_ceil(class.threads.into()) as f64
     }
 
     /// A stage's time if no other class held it up.

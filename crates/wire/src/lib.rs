@@ -19,9 +19,9 @@ mod link;
 mod listener;
 mod loan;
 mod pacing;
+mod poller;
 mod records;
 mod tls;
-mod waker;
 
 pub use channel::{Channel, Mark};
 pub use connector::{is_this_host, keep_connected};
@@ -30,5 +30,5 @@ pub use frame::{FRAME_OVERHEAD_BYTES, Incoming, Outgoing};
 pub use link::{Link, Needless};
 pub use listener::Listener;
 pub use loan::Loan;
+pub use poller::{Poller, Way};
 pub use tls::has_refused_another_version;
-pub use waker::Waker;

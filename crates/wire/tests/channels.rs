@@ -11,11 +11,11 @@ use std::thread;
 use common::{End, PATIENCE, WINDOW_BYTES, channel, credentials, listen, wait_until};
 use stratum_base::NodeId;
 use stratum_base::timeouts::LATE;
-use stratum_wire::{Channel, Incoming, Outgoing, Waker, keep_connected};
+use stratum_wire::{Channel, Incoming, Outgoing, Poller, Way, keep_connected};
 
 /// Sends and receives each payload at once, on one thread.
 fn swap(channel: &Channel, payloads: &[Vec<u8>]) -> io::Result<()> {
-    let waker = Waker::new()?;
+    let poller = Poller::new()?;
     for (tag, payload) in (0..).zip(payloads) {
         let (mut outgoing, mut incoming) = (Outgoing::new(tag, payload)?, Incoming::default());
         let (mut room, mut sent, mut received) = (vec![0; payload.len() + 9], false, None);
@@ -27,7 +27,13 @@ fn swap(channel: &Channel, payloads: &[Vec<u8>]) -> io::Result<()> {
             if sent && received.is_some() {
                 break;
             }
-            waker.wait(received.is_none().then_some(channel), (!sent).then_some(channel), PATIENCE)?;
+            let mut timeout = PATIENCE;
+            for way in
+                [received.is_none().then_some(Way::In), (!sent).then_some(Way::Out)].into_iter().flatten()
+            {
+                timeout = timeout.min(poller.watch(channel, way, 0)?);
+            }
+            poller.wait(timeout, &mut Vec::new())?;
         }
         assert!(received == Some((tag, payload.len())) && room[..payload.len()] == *payload);
     }

@@ -15,7 +15,8 @@ use stratum_kernels::{checksum, scaled, scatter};
 use stratum_model::Op;
 use stratum_plan::BatchSize;
 
-use crate::exchange::{Exchange, Requests};
+use super::Exchange;
+use super::requests::Requests;
 use crate::routes::{EVERY_TYPE, List, Lists};
 use crate::seals::ensure_intact;
 
@@ -74,7 +75,7 @@ fn list_of(is_remote: bool, at: usize) -> List {
 }
 
 /// Hands out the narrow sums of the terms before `end`. They must all be asked for, in order, but for long lists.
-pub(crate) struct Ahead<'a> {
+pub(super) struct Ahead<'a> {
     requests: &'a Requests<'a>,
     end: usize,
     /// The batch's runs that are yet to be handed out, and the checksum of the rows of all of them.
@@ -112,7 +113,7 @@ impl Exchange<'_> {
     }
 
     /// Sets `sum` to that of the next run, which has these `terms`. Returns its checksum.
-    pub fn sum_in_batches(
+    pub(super) fn sum_in_batches(
         &self,
         sum: &mut [i32],
         lists: &Lists,

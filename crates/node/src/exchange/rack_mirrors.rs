@@ -1,7 +1,7 @@
-//! Which totals pass through [relays](crate::relays).
+//! Which totals pass through [relays](stratum_plan::Racks).
 //!
 //! An owner sends a rack's relay one list: the totals of all its vertices that anyone there mirrors. A total's *place* is
-//! how many follow it in that list, since frames are counted from the last.
+//! its position in that list.
 
 use std::collections::BTreeSet;
 
@@ -49,7 +49,7 @@ impl RackMirrors {
                 &ids[start..end]
             });
             let all = union(theirs.clone().chain([own(owner)]));
-            let place = |id: &u32| (all.len() - all.partition_point(|other| other <= id)) as u32;
+            let place = |id: &u32| all.partition_point(|other| other < id) as u32;
             places[part.mirrors_of(owner)].iter_mut().zip(own(owner)).for_each(|(to, id)| *to = place(id));
             let places = progress::bounded(|| theirs.map(|ids| ids.iter().map(place).collect()).collect());
             lanes.push(Lane { owner, rows: all.len(), places });
@@ -64,8 +64,8 @@ impl RackMirrors {
             mirrors.zip(&answers[relay.index()]).for_each(|(mirror, &place)| places[mirror] = place);
         }
         let sent = replicas.partitions().map(|to| {
-            let served = racks.mates(to).filter(|_| replicas.is_dealt_with_by(to));
-            (racks.mates(to).len() > 1 && !replicas.is_mate(to))
+            let served = racks.mates(to).filter(|_| racks.relay(to, me) == to);
+            (racks.mates(to).len() > 1 && !racks.are_mates(me, to))
                 .then(|| union(served.map(|site| &part.mirrored[site as usize][..])))
         });
         Ok(Self { sent: sent.collect(), places, lanes })
@@ -78,7 +78,7 @@ impl Part {
         self.rack_mirrors.sent.get(to.index()).and_then(Option::as_ref).unwrap_or(&self.mirrored[to.index()])
     }
 
-    /// The places of the mirrors here of an outsider's vertices. They fall.
+    /// The places of the mirrors here of an outsider's vertices. They rise.
     pub fn places_of(&self, owner: Partition) -> &[u32] {
         &self.rack_mirrors.places[self.mirrors_of(owner)]
     }

@@ -1,7 +1,7 @@
 //! Sums whose terms are not simply rows: weighted or typed edges, attention, and a maximum's gradient.
 //!
 //! The last two depend on both ends of an edge, so first each vertex's few scalars go to the partitions that
-//! sum for it. The rest is an ordinary exchange, which asks here for the terms of each [batch](crate::batch).
+//! sum for it. The rest is an ordinary exchange, which asks here for the terms of each [batch](super::batch).
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -12,9 +12,9 @@ use stratum_kernels::scatter::Terms;
 use stratum_kernels::strips::{self, Rows, Work};
 use stratum_model::{Attention, Op};
 
-use crate::batch::Batch;
-use crate::exchange::{Exchange, Scales};
+use super::{Batch, Exchange, Scales};
 use crate::pool::Matrix;
+use crate::sums::Sums;
 
 thread_local! {
     /// Room for a strip's factors.
@@ -55,11 +55,11 @@ impl Exchange<'_> {
         op: &Op,
         [beside, own]: [Columns; 2],
         told: &mut [f32],
-        scales: &mut Scales,
+        memory: (&mut Scales, &mut Sums),
     ) -> Result<()> {
         let told = self.tell(own.0, own.1, told)?;
         let messages = Messages { op, beside, own, told: Columns(told.values, own.1) };
-        Exchange { messages: Some(messages), ..self }.run(out, scales, &mut [])?;
+        Exchange { messages: Some(messages), ..self }.sum(out.sides(), None, memory, &mut [])?;
         told.verify("neighbours' scalars")
     }
 

@@ -1,0 +1,145 @@
+//! What owners tell the partitions that sum for their vertices: scales, wanted columns, and attention's scalars.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use bytemuck::Pod;
+use stratum_base::Partition;
+use stratum_kernels::neighbours::Scale;
+use stratum_kernels::packing::Wanted;
+use stratum_kernels::{checksum, scaled};
+
+use super::Exchange;
+use super::gather::Routing;
+use crate::collective::split;
+use crate::flow::{Cargo, Delivery, Filling, Flow, Frame, Kind, Made, Piece, Route, copy_rows};
+use crate::routes::List;
+use crate::seals::{Checksum, Checksummed};
+
+/// How a vertex wants its sum made.
+#[derive(Clone, Copy)]
+pub(super) struct Request<'a> {
+    /// One for the whole row, or one for each column.
+    pub scales: &'a [Scale],
+    pub wanted: Wanted<'a>,
+}
+
+/// The columns that are wanted of each local list and each remote one, unless all are.
+#[derive(Clone, Copy)]
+pub(super) struct WantedColumns<'a> {
+    pub bits: Option<[&'a [u32]; 2]>,
+    pub words: usize,
+}
+
+impl<'a> WantedColumns<'a> {
+    #[inline(always)]
+    pub fn of(self, list: List) -> Wanted<'a> {
+        let (side, at) = match list {
+            List::Local(row) => (0, row),
+            List::Remote(list) => (1, list),
+        };
+        self.bits.map(|bits| &bits[side][at * self.words..][..self.words])
+    }
+}
+
+/// The requests of one owner's vertices.
+pub(super) struct Requests<'a> {
+    /// From the list `first` on.
+    scales: &'a [Scale],
+    first: usize,
+    scales_a_row: usize,
+    wanted: WantedColumns<'a>,
+}
+
+impl Requests<'_> {
+    /// Asks memory for those of some remote lists.
+    pub fn fetch(&self, lists: Range<usize>) {
+        scaled::fetch_all(&self.scales[(lists.start - self.first) * self.scales_a_row..][..lists.len()]);
+        let words = lists.start * self.wanted.words..lists.end * self.wanted.words;
+        self.wanted.bits.into_iter().for_each(|[_, told]| scaled::fetch_all(&told[words.clone()]));
+    }
+
+    #[inline(always)]
+    pub fn of(&self, list @ (List::Local(at) | List::Remote(at)): List) -> Request<'_> {
+        let scales = &self.scales[(at - self.first) * self.scales_a_row..][..self.scales_a_row];
+        Request { scales, wanted: self.wanted.of(list) }
+    }
+}
+
+/// All owners' requests, as they come.
+#[derive(Clone, Copy)]
+pub(super) struct Asked<'a> {
+    pub exchange: &'a Exchange<'a>,
+    pub own_scales: &'a [Scale],
+    /// By owner.
+    pub told_scales: &'a [Filling<'a, Scale>],
+    pub wanted: WantedColumns<'a>,
+}
+
+impl<'a> Asked<'a> {
+    pub fn has_come(&self, owner: Partition) -> bool {
+        self.told_scales[owner.index()].whole().is_some()
+    }
+
+    pub fn by(&self, owner: Partition) -> Requests<'a> {
+        let (scales, first) = match owner == self.exchange.part.me {
+            true => (self.own_scales, 0),
+            false => (
+                self.told_scales[owner.index()].whole().expect("they have come"),
+                self.exchange.lists_of(owner).start,
+            ),
+        };
+        Requests { scales, first, scales_a_row: self.exchange.scales_a_row(), wanted: self.wanted }
+    }
+}
+
+/// So many numbers of each owned vertex, for those who sum for it.
+pub(super) struct Told<'a, T> {
+    pub exchange: &'a Exchange<'a>,
+    pub owned: &'a [T],
+    pub width: usize,
+    /// Of those that arrive.
+    pub checksum: &'a Checksum,
+}
+
+impl<T: Pod + Sync> Cargo<T> for Told<'_, T> {
+    fn items(&self, owner: Partition, to: Partition) -> usize {
+        self.exchange.awaited(owner, to, self.exchange.rows_for(owner)).len() * self.width
+    }
+
+    fn put(&self, Piece { stream, items }: &Piece, held: &[T], room: &mut [u32]) -> Made {
+        let (&Self { exchange, owned, width, .. }, rows) = (self, self.exchange.rows_for(stream.owner));
+        let (all, sums) = (
+            if stream.owner == exchange.part.me { owned } else { held },
+            exchange.awaited(stream.owner, stream.peer, rows.clone()),
+        );
+        copy_rows(room, items.clone(), width, |at| &all[(sums[at].row() - rows.start) * width..][..width])
+    }
+
+    fn take(&self, _: &Piece, frame: Frame, into: &mut [T]) -> Result<()> {
+        frame.copy_to(into, |arrived| self.checksum.add(checksum::bytes(arrived)))
+    }
+}
+
+impl Exchange<'_> {
+    /// Each owner tells `width` numbers of each vertex's to the partitions that sum for the vertex.
+    pub(crate) fn tell<'t, T: Pod + Send + Sync>(
+        &self,
+        owned: &[T],
+        width: usize,
+        room: &'t mut [T],
+    ) -> Result<Checksummed<'t, T>> {
+        let (told, checksum) = (&mut room[..self.routes().remote.len() * width], Checksum::default());
+        let (flow, rooms) = (&Flow::new(self.replicas), self.by_owner(told, width));
+        let cargo = Told { exchange: self, owned, width, checksum: &checksum };
+        flow.run(&[&Delivery::new(flow, (Kind::Rows, Route::Relayed), &rooms, cargo)])?;
+        drop(rooms);
+        Ok(Checksummed { values: told, checksum: checksum.total() })
+    }
+
+    /// Cuts up what has `width` numbers for each remote list.
+    pub(super) fn by_owner<'t, T>(&self, told: &'t mut [T], width: usize) -> Vec<Filling<'t, T>> {
+        let lengths = self.replicas.partitions().map(|owner| self.lists_of(owner).len() * width);
+        split(told, lengths).into_iter().map(Filling::new).collect()
+    }
+}

@@ -139,6 +139,15 @@ def test_parts_and_backups_export_the_names_too(lab):
             replace(job(lab, week(lab, "classes"), model), run=lab.folder / "far/run").train()
 
 
+def test_a_run_that_has_lost_its_folder_is_told_of_its_backup_first(lab):
+    file = exported(lab, trained(lab, week(lab), stratum.GCN(1, 8)))
+    model, training = stratum.GCN(1, 8, initial_weights=file), replace(ONCE, backup=lab.fresh("b"))
+    lost = replace(job(lab, week(lab, "classes"), model), training=training)
+    shutil.rmtree(replace(lost, weights_by_position=True).train(progress=False).path)
+    with pytest.raises(stratum.StratumError, match="is the backup of a run"):
+        lost.train()
+
+
 def test_an_export_of_the_release_loads_where_that_is_safe(lab):
     run = job(lab, week(lab), model := stratum.GCN(1, 8)).train(progress=False)
     model = replace(model, initial_weights=as_the_release_wrote_it(exported(lab, run)))

@@ -106,16 +106,16 @@ fn train_under(
         Some(Filling::From(_)) if recovery.from.is_some() => {}
         unfinished => unfinished.map_or(Ok(()), |it| Err(it.refusal(&folder)))?,
     }
-    let takes_first_weights = restored.is_none() && recovery.from.is_none() && subject.inherited.is_none();
-    if takes_first_weights && !folder.path(ASSIGNMENT).try_exists()? {
-        check_names_of_weights(job, &subject.model, &dataset)?;
-    }
     // A folder that has credentials and no run may be for one whose machines are at work, and only they can tell.
     let is_new = !has_begun && restored.is_none();
     let may_attach =
         is_new && job.cluster.launcher.outlives_the_command() && folder.path(CREDENTIALS).try_exists()?;
     if restored.is_none() && !may_attach {
         backup::check(&folder, job)?;
+    }
+    let takes_first_weights = restored.is_none() && recovery.from.is_none() && subject.inherited.is_none();
+    if takes_first_weights && !folder.path(ASSIGNMENT).try_exists()? {
+        check_names_of_weights(job, &subject.model, &dataset)?;
     }
     if let Some(old) = recovery.from.take_if(|_| !is_new || folder.path(KEPT).exists()) {
         check_began_from(&old, &folder, &subject)?;

@@ -14,18 +14,21 @@ pub const SENT_GRADIENT_BYTES: usize = 16 << 10;
 /// A node gives credit for at least this part of its pages at a time, so that frames stay large.
 pub const CREDITS_A_QUOTA: usize = 4;
 
-/// Bounds on the words in a frame's buffer. Packed rows fill about half of it. A small graph has no use for large ones.
+/// A thread's buffers are a few *portions*. A portion is this part of a matrix of the whole graph, within these bounds
+/// on its words, so that a small graph trains under a small cap. A thread finishes at most a portion at a time, which
+/// stays in cache for its pass.
+const PORTIONS_A_MATRIX: usize = 128;
+const LEAST_PORTION_WORDS: usize = 8 << 10;
+const MOST_PORTION_WORDS: usize = 256 << 10;
+
+/// With many partitions it has this many words for each, so that a link's few sums take one frame.
+const PORTION_WORDS_A_PARTITION: usize = 4 << 10;
+
+/// Bounds on the words in a frame's buffer. Packed rows fill about half of it.
 const LEAST_FRAME_WORDS: usize = 16 << 10;
 const MOST_FRAME_WORDS: usize = 96 << 10;
 
-/// Buffers beyond one for each thread take at most so many words a thread, each way.
-const FRAME_WORDS_A_THREAD: usize = 512 << 10;
-
-/// About how many entries a thread finishes at a time. They stay in cache for their pass.
-const CHUNK_WORDS: usize = 256 << 10;
-
-/// A small partition gets smaller chunks, down to this, so that each thread has several.
-const LEAST_CHUNK_WORDS: usize = 8 << 10;
+/// A small partition gets smaller chunks, so that each thread has this many.
 const CHUNKS_A_THREAD: usize = 8;
 
 /// The most rows in a band, and the fewest bands that there are for each thread.
@@ -36,7 +39,7 @@ const LEAST_BANDS: usize = 3;
 const ROWS_A_WIDE_TOTAL: usize = 12;
 
 /// The chunks that a relay's lane has pages for, if they are all wide.
-const LANE_CHUNKS: usize = 8;
+const LANE_CHUNKS: usize = 4;
 
 /// What a flow notes of a link with its streams, of a chunk, and of a page.
 const LINK_NOTE_BYTES: u64 = 2048;
@@ -69,10 +72,19 @@ pub struct Exchanging {
 }
 
 impl Exchanging {
-    /// [`Self::frame_words`], if no exchange of the stage is wider than `width`.
-    pub fn frame_words(meta: &Meta, width: usize, partitions: u32) -> usize {
+    /// The words in a portion, if no exchange of the stage is wider than `width`.
+    fn portion(meta: &Meta, width: usize, partitions: u32) -> usize {
+        let (all_words, partitions) = (meta.vertices as usize * width, partitions as usize);
+        let for_links = (partitions * PORTION_WORDS_A_PARTITION).min(2 * all_words / partitions);
         let words =
-            (meta.vertices as usize * width / partitions as usize).clamp(LEAST_FRAME_WORDS, MOST_FRAME_WORDS);
+            (all_words / PORTIONS_A_MATRIX).max(for_links).clamp(LEAST_PORTION_WORDS, MOST_PORTION_WORDS);
+        let tile_words = width * meta.tile_rows;
+        (words / tile_words).clamp(1, meta.tiles() as usize) * tile_words
+    }
+
+    /// [`Self::frame_words`], likewise.
+    pub fn frame_words(meta: &Meta, width: usize, partitions: u32) -> usize {
+        let words = (Self::portion(meta, width, partitions) / 2).clamp(LEAST_FRAME_WORDS, MOST_FRAME_WORDS);
         words.max(packing::room_for(2, width)).next_multiple_of(1024)
     }
 
@@ -86,20 +98,17 @@ impl Exchanging {
         fitting
     }
 
-    /// [`Self::chunk_tiles`], for a partition of so many `tiles`.
-    pub fn chunk_tiles(meta: &Meta, width: usize, tiles: usize, threads: usize) -> usize {
-        let tile_words = width * meta.tile_rows;
-        let words = (tiles * tile_words / (CHUNKS_A_THREAD * threads)).clamp(LEAST_CHUNK_WORDS, CHUNK_WORDS);
-        (words / tile_words).min(tiles).max(1)
+    /// [`Self::chunk_tiles`], for one of so many `partitions` that has so many `tiles`.
+    pub fn chunk_tiles(meta: &Meta, width: usize, [partitions, tiles, threads]: [usize; 3]) -> usize {
+        let (tile_words, portion) = (width * meta.tile_rows, Self::portion(meta, width, partitions as u32));
+        let words = (tiles * tile_words / (CHUNKS_A_THREAD * threads)).max(LEAST_PORTION_WORDS);
+        (words.min(portion * threads.min(2) / 2) / tile_words).min(tiles).max(1)
     }
 
-    /// While every row has its pages, a late peer holds up none of the others' sums.
-    fn pages([rows, chunk_rows]: [usize; 2], width: usize, threads: usize, is_rounded: bool) -> usize {
-        let (for_all, most) = match is_rounded {
-            false => (rows / ROWS_A_WIDE_TOTAL, threads * CHUNK_WORDS * 5 / 4 / width),
-            true => (rows / ROWS_A_WIDE_TOTAL + rows / 2, threads * CHUNK_WORDS * 2 / width),
-        };
-        rows.min((threads + 1) * chunk_rows + for_all.min(most))
+    /// The pages of a partition that would need some for `all` its rows, and may have the `most`. While every row has
+    /// its pages, a late peer holds up none of the others' sums.
+    fn pages([rows, chunk_rows]: [usize; 2], [all, most]: [usize; 2]) -> usize {
+        rows.min((all + chunk_rows).min(most).max(2 * chunk_rows))
     }
 
     fn lane_chunk_rows(frame_words: usize, width: usize) -> usize {
@@ -109,10 +118,9 @@ impl Exchanging {
     /// The most credits beyond the first that a stream gets, if no partition has more than so many `tiles`.
     pub fn most_credits(meta: &Meta, width: usize, (partitions, relays): (u32, bool), tiles: usize) -> usize {
         let rows = tiles.max(1) * meta.tile_rows;
-        let (owned, frame_words) = (
-            Self::pages([rows, meta.tile_rows], width, 1, false),
-            Self::frame_words(meta, width, partitions),
-        );
+        let portion_rows = Self::portion(meta, width, partitions) / width;
+        let owned = Self::pages([rows, meta.tile_rows], [rows / ROWS_A_WIDE_TOTAL, portion_rows]);
+        let frame_words = Self::frame_words(meta, width, partitions);
         let of_lane = if relays {
             CREDITS_A_QUOTA * rows / (LANE_CHUNKS * Self::lane_chunk_rows(frame_words, width))
         } else {
@@ -132,23 +140,31 @@ impl Demand<'_> {
         let (Self { meta, counts, threads, racks, .. }, outline) = (self, &*self.outline);
         let (width, tiles, links) =
             (outline.widest_exchange, counts.tiles as usize, self.partitions as usize - 1);
-        let (rows, chunk_tiles) =
-            (tiles * meta.tile_rows, Exchanging::chunk_tiles(meta, width, tiles, *threads));
+        let (rows, portion) = (tiles * meta.tile_rows, Exchanging::portion(meta, width, self.partitions));
+        let chunk_tiles = Exchanging::chunk_tiles(meta, width, [links + 1, tiles, *threads]);
         let (chunk_rows, frame_words) =
             (chunk_tiles * meta.tile_rows, Exchanging::frame_words(meta, width, self.partitions));
-        let more_frames = (threads * FRAME_WORDS_A_THREAD).min(rows * width / 2) / frame_words;
         let band_chunks = (tiles / chunk_tiles / (LEAST_BANDS * threads)).min(BAND_ROWS / chunk_rows);
+        let band_chunks = if outline.is_banded { band_chunks.max(1) } else { 1 };
 
-        let pages = Exchanging::pages([rows, chunk_rows], width, *threads, outline.has_rounded_exchange);
+        let rounded = usize::from(outline.has_rounded_exchange);
+        let all = (threads - 1) * chunk_rows + rows / ROWS_A_WIDE_TOTAL + rounded * rows / 2;
+        let in_bands = if band_chunks > 1 { (threads + 1) * band_chunks * chunk_rows } else { 0 };
+        let most = threads * portion * (3 + rounded) / 2 / width + in_bands / ROWS_A_WIDE_TOTAL;
+        let pages = Exchanging::pages([rows, chunk_rows], [all, most]);
         let lane_chunk_rows = Exchanging::lane_chunk_rows(frame_words, width);
         let lane_pages = LANE_CHUNKS * lane_chunk_rows;
         let held = if racks.relays() { counts.mirrors + counts.relayed_totals[1] } else { 0 };
         Exchanging {
             width,
             frame_words,
-            frames: if links == 0 { 0 } else { more_frames.min(links + threads).max(threads + 1) },
+            frames: if links == 0 {
+                0
+            } else {
+                (threads * portion / frame_words).min(links + threads).max(threads + 1)
+            },
             chunk_tiles,
-            band_chunks: if outline.is_banded { band_chunks.max(1) } else { 1 },
+            band_chunks,
             pages,
             lane_chunk_rows,
             lane_pages,

@@ -313,7 +313,11 @@ impl Layout<'_> {
     /// The chunks in which a partition's sums are finished. One thread takes a chunk through its pass.
     fn chunks(&self, work: &Work, counts: &Counts, threads: usize) -> u64 {
         let chunk_tiles = work.widest_exchange.map_or(1, |width| {
-            Exchanging::chunk_tiles(&self.graph.meta, width, counts.tiles as usize, threads)
+            Exchanging::chunk_tiles(
+                &self.graph.meta,
+                width,
+                [self.split.partitions() as usize, counts.tiles as usize, threads],
+            )
         });
         counts.tiles.div_ceil(chunk_tiles as u64)
     }

@@ -69,7 +69,9 @@ impl<'a> LongLists<'a> {
             List::Remote(at) => Some((list, exchange.part.owner_of_rank(exchange.routes().rank_of(at)))),
         };
         let lists = Vec::from_iter(exchange.routes().longest.iter().filter_map(with_owner));
-        let slices = lists.iter().map(|&(list, _)| terms(list).div_ceil(SLICE_TERMS)).max().unwrap_or(0);
+        // A list may be all self loops, which some sums leave out. It still needs the task that gives it its sum.
+        let slices =
+            lists.iter().map(|&(list, _)| terms(list).div_ceil(SLICE_TERMS).max(1)).max().unwrap_or(0);
         let empty = LongSum { sum: vec![0; exchange.width], checksum: 0 };
         let under_way = Mutex::new((vec![empty; lists.len()], slices));
         Self { exchange, asked, lists, slices, has_begun: false.into(), under_way, sums: OnceLock::new() }

@@ -195,7 +195,11 @@ def print_records(folder: Path) -> None:
     survey = records.pop("survey", None)
     runs = sorted((Run(*it) for it in records.items()), key=lambda it: it.record["began"])
     for run in runs:
-        if run.record["trace"] and not run.record["job"]["training"].get("staleness"):
+        events = [it["event"] for it in run.record["events"]]
+        after_the_last_save = events[len(events) - events[::-1].index("epoch_saved") :]
+        if "replanned" in after_the_last_save:
+            print(f"\n{run.name} has no phases, as its last plan trained no epoch")
+        elif run.record["trace"] and not run.record["job"]["training"].get("staleness"):
             run.print_phases()
         print_troubles(run.record["events"], run.record["began"])
     if survey:

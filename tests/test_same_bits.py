@@ -2,6 +2,7 @@
 
 import json
 
+import numpy as np
 import pytest
 
 import graphs
@@ -39,6 +40,20 @@ def test_random_tiles_threads_and_hub_thresholds(lab, kind, threads, hub_degree)
     plan = {"random_tiles": threads, "threads": threads, "hub_degree": hub_degree}
     job = lab.job(lab.dataset(graphs.huge_hub()), model={"kind": kind}, **grid(4, 2, plan))
     assert_same_bits(lab, job)
+
+
+@pytest.mark.parametrize(("hub", "partitions"), [(0, 1), (11_999, 1), (11_999, 2), (4000, 2)])
+def test_a_hub_with_no_term_in_a_sum_over_self_loops(lab, hub, partitions):
+    graph = graphs.directed(vertices=12_000, edges=48_000)
+    edges = np.hstack([graph["edge_index"], np.stack([np.arange(12_000), np.full(12_000, hub)])])
+    edges = np.hstack([edges[:, edges[0] != edges[1]], np.tile(np.arange(1, 20), (2, 1))])
+    weights = np.random.default_rng(0).random(edges.shape[1], dtype=np.float32)
+    source = lab.source(graph | {"edge_index": edges, "edge_weight": weights})
+    lab.stratum("import", source, dataset := lab.fresh("dataset"), "--keep-order")
+    model = {"kind": "gcn", "hidden_channels": 64}
+    assert_same_bits(
+        lab, lab.job(dataset, model=model, **grid(partitions, 1, {"hub_degree": 10**9}))
+    )
 
 
 @pytest.mark.parametrize(

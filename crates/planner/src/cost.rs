@@ -17,7 +17,7 @@ use crate::placement::{Allotment, LINK_SHARE};
 use crate::prices::{Bill, CONTENTION, STRAGGLING, Unit};
 use crate::stage::Work;
 
-/// Computing and exchanging overlap, but an exchange's first rounds, its last and its mirrors' pass cannot. Their
+/// Computing and exchanging overlap, but an exchange's first frames, its last chunks and its mirrors' pass cannot. Their
 /// time together is this norm of the two: about the longer if that is much longer, and 1.4 times it if they are equal.
 const OVERLAP_NORM: f64 = 2.0;
 

@@ -10,7 +10,7 @@ use serde::Serialize;
 /// With `n` cores busy, each is slower by `n` to this power: they share memory, caches and often arithmetic units.
 pub(crate) const CONTENTION: f64 = 0.29;
 
-/// What partitions lose by waiting for each other's rounds, as a share of their work.
+/// What partitions lose by waiting for each other's sums, as a share of their work.
 pub(crate) const STRAGGLING: f64 = 0.12;
 
 macro_rules! prices {

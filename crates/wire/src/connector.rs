@@ -16,7 +16,7 @@ use crate::handshake::Dial;
 use crate::{Channel, Credentials, Listener};
 
 /// The most that waits to be sent on one connection. With more, a node's connections drift far apart on a slow
-/// network, and no round of an exchange can be finished until the last has caught up (journal/all-to-all.md).
+/// network, and no chunk of an exchange can be finished until the last has caught up (journal/all-to-all.md).
 const UNSENT_BYTES: u32 = 128 << 10;
 
 /// What a sender says. All nodes hold the same credentials, so only `to` keeps a call from being led to another.

@@ -169,6 +169,7 @@ pub(super) struct Gather<'a, R: Reduction> {
     meetings: Vec<Option<Meeting<R::Chunk>>>,
     /// By owner, how many of the lists for it may be sent.
     credits: Vec<Mutex<usize>>,
+    finished_chunks: AtomicUsize,
 }
 
 /// Those of a gather, with their lengths.
@@ -219,7 +220,7 @@ impl<'a, R: Reduction> Gather<'a, R> {
         let meetings = flow.replicas.partitions().map(meeting).collect();
         let credit = if cut.quotas.is_some() { 0 } else { usize::MAX };
         let credits = flow.replicas.partitions().map(|_| Mutex::new(credit)).collect();
-        let gather = Self { flow, me, routing, reduction, cut, meetings, credits };
+        let gather = Self { flow, me, routing, reduction, cut, meetings, credits, finished_chunks: 0.into() };
         for (way, stream, items) in streams(flow.replicas, routing).filter(|&(.., items)| items > 0) {
             flow.declare(way, stream, items, gather.due(way, stream, 0));
             if gather.cut.quotas.is_some() {
@@ -325,6 +326,7 @@ impl<'a, R: Reduction> Gather<'a, R> {
 
     fn finish(&self, workspace: &mut Workspace, meeting: &Meeting<R::Chunk>, chunk: usize) -> Result<()> {
         self.reduction.finish(workspace, meeting.owner, &mut lock(&meeting.chunks[chunk].held))?;
+        self.finished_chunks.fetch_add(1, SeqCst);
         self.reserve(meeting, meeting.chunks[chunk].pages);
         Ok(())
     }
@@ -413,6 +415,11 @@ impl<R: Reduction> Leg for Gather<'_, R> {
 
     fn position(&self, way: Way, stream: Stream, item: usize) -> Option<Position> {
         (stream.kind == Kind::Partial).then(|| self.due(way, stream, item))
+    }
+
+    fn is_done(&self) -> bool {
+        self.finished_chunks.load(SeqCst)
+            == self.meetings.iter().flatten().map(|it| it.chunks.len()).sum::<usize>()
     }
 
     /// Adds the own terms of so many chunks, or with none finishes the first.

@@ -29,6 +29,7 @@ struct Random<'a> {
     /// By owner and sender.
     awaited: Vec<Vec<Vec<Awaited>>>,
     quota: usize,
+    first_unready: usize,
     /// By owner.
     used_pages: Vec<AtomicUsize>,
     /// The owned rows that were finished with the right total.
@@ -67,6 +68,7 @@ impl<'a> Random<'a> {
             vertices: replicas.partitions().map(rows).collect(),
             awaited: Vec::new(),
             quota,
+            first_unready: usize::MAX,
             used_pages: replicas.partitions().map(|_| 0.into()).collect(),
             finished,
         };
@@ -129,6 +131,10 @@ impl Reduction for Random<'_> {
 
     fn pages(&self, owner: Partition, rows: Range<usize>) -> usize {
         rows.filter(|&row| !draw(self.dice, &[4, owner.index(), row]).is_multiple_of(4)).count()
+    }
+
+    fn first_unready(&self, _: Partition) -> usize {
+        self.first_unready
     }
 
     fn frame_lists(&self, _: Range<usize>) -> usize {
@@ -253,4 +259,15 @@ fn a_late_peer_holds_up_only_the_rows_that_need_it() -> Result<()> {
         on_replicas(count, Racks::default(), |_| 1, work)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_gather_whose_rows_never_become_ready_fails() {
+    let work = |replicas: Replicas| {
+        let cut = Cut { chunk_rows: [1; 2], quotas: Some([100; 2]), band_chunks: 1, steps: 1 };
+        let finished = &AtomicUsize::new(0);
+        gather(&Random { first_unready: 0, ..Random::new(replicas, Dice::new(0), 100, finished) }, cut)
+    };
+    let error = on_replicas(1, Racks::default(), |_| 1, work).unwrap_err();
+    assert!(format!("{error:#}").contains("rows left unfinished"), "{error:#}");
 }

@@ -290,6 +290,10 @@ impl<'a, 'o: 'a> Leg for Totals<'a, 'o> {
         kind == Kind::Totals
     }
 
+    fn is_done(&self) -> bool {
+        self.mirrors.iter().all(|block| lock(block).is_none())
+    }
+
     fn frame_items(&self, _: &Piece) -> usize {
         self.frame_rows
     }

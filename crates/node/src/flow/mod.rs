@@ -25,7 +25,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use stratum_base::timeouts::POLL;
 use stratum_base::{Partition, lock, progress};
 use stratum_wire::{Incoming, Way};
@@ -110,6 +110,11 @@ pub(crate) trait Leg: Sync {
         None
     }
 
+    /// Whether all that it was to do is done. A flow ends when it has no stream or task left, which does not show that.
+    fn is_done(&self) -> bool {
+        true
+    }
+
     fn run(&self, _thread: &mut Thread, task: Task) -> Result<()> {
         unreachable!("{task:?} was never posted")
     }
@@ -168,7 +173,9 @@ impl<'a> Flow<'a> {
             outcome
         });
         workers.count_link_wait(lock(&self.board).link_wait / threads as u32);
-        outcome
+        outcome?;
+        ensure!(legs.iter().all(|leg| leg.is_done()), "an exchange ended with rows left unfinished");
+        Ok(())
     }
 
     /// Wakes a thread if one is needed.

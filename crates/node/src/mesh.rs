@@ -28,6 +28,9 @@ const _: () = assert!(
     "the budget must cover a link"
 );
 
+/// About what a float32 sum's column takes in a frame.
+const PACKED_COLUMN_BYTES: usize = 2;
+
 /// The link with one node.
 pub(crate) struct Peer {
     machine: u32,
@@ -101,6 +104,25 @@ impl Peer {
     }
 }
 
+/// By partition, how much wider its link's window is than the usual one.
+///
+/// A link carries a window in each round trip, and that takes long if a host pauses either machine. Two partitions that
+/// share a community send each other many windows of sums, and all others would wait for them.
+fn spare_windows(Cell { part, layout, .. }: &Cell) -> Vec<usize> {
+    let excess = Vec::from_iter((0..part.first_ranks.len() as u32 - 1).map(|from| {
+        // The sums that go back are about as many, and are not all known yet.
+        let sums =
+            [false, true].map(|way| part.routes(way).awaited(Partition(from), 0..part.owned_rows()).len());
+        (PACKED_COLUMN_BYTES * layout.exchanging.width * sums[0].max(sums[1]))
+            .saturating_sub(2 * layout.window_bytes)
+    }));
+    let all = excess.iter().sum::<usize>().max(layout.spare_window_bytes).max(1);
+    excess
+        .iter()
+        .map(|&bytes| (bytes as u128 * layout.spare_window_bytes as u128 / all as u128) as usize)
+        .collect()
+}
+
 /// All of a node's links.
 pub(crate) struct Mesh {
     pub me: Partition,
@@ -127,19 +149,21 @@ impl Mesh {
     ) -> Result<(Self, JoinHandle<()>)> {
         let (plan, me) = (&cell.setup.plan, cell.setup.node);
         let (partition, stage) = plan.cell_of(me);
+        let wider = spare_windows(cell);
         let peer = |node: NodeId| {
             let (machine, address) = (plan.cells[node.index()].machine, start.peers[node.index()]);
             let is_remote = machine != plan.cells[me.index()].machine;
             (node != me).then(|| {
+                let more = wider.get(plan.cell_of(node).0.index()).copied().unwrap_or(0);
                 let mut link =
-                    Channel::new(node, address, cell.layout.window_bytes, cell.setup.tls && is_remote);
+                    Channel::new(node, address, cell.layout.window_bytes + more, cell.setup.tls && is_remote);
                 // A machine's stages join their replicas one after another. All at once, the handshakes of a large
                 // grid would queue for so long that the network would look cut.
                 let order = if is_remote { cmp::Ordering::Equal } else { plan.cell_of(node).1.cmp(&stage) };
                 let leaves_host = !is_this_host(address.ip());
                 (link.wave, link.pads_marks) = (order as i8, leaves_host);
                 if leaves_host {
-                    link.allow_unread(cell.layout.unread_bytes);
+                    link.allow_unread(cell.layout.unread_bytes + more);
                 }
                 Peer { machine, is_remote, leaves_host, link: Arc::new(link), bytes_sent: AtomicU64::new(0) }
             })

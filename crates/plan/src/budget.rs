@@ -195,6 +195,8 @@ pub struct Layout {
     /// The most that waits to be read on a link from another computer. It is more than a window only with TLS, which
     /// emulated machines do without.
     pub unread_bytes: usize,
+    /// What the links that carry most may have beyond that, all together. It counts for both of those.
+    pub spare_window_bytes: usize,
     /// The most scales that any sum has for one vertex.
     pub scales_a_row: usize,
     /// Words for what other partitions' vertices tell of the sums that are made for them.
@@ -322,6 +324,7 @@ impl Demand<'_> {
             exchanging: self.exchanging(),
             scales_a_row: outline.scales_a_row,
             window_bytes: share_of(ALL_WINDOWS_BYTES),
+            spare_window_bytes: self.spare_window_bytes(),
             unread_bytes: share_of(if self.tls { ALL_UNREAD_BYTES } else { ALL_WINDOWS_BYTES }),
             told_words: outline.told_words * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
             delta_width,
@@ -401,15 +404,16 @@ impl Demand<'_> {
             .saturating_sub(training.iter().map(|(_, bytes)| bytes).sum());
         let link_bytes = layout.window_bytes as u64 + if self.tls { TLS_LINK_BYTES } else { LINK_BYTES };
         // The kernel holds at most a window of what a link sends.
-        let socket_bytes =
-            (layout.window_bytes + layout.unread_bytes) as u64 * (u64::from(self.partitions) + 1);
+        let socket_bytes = (layout.window_bytes + layout.unread_bytes) as u64
+            * (u64::from(self.partitions) + 1)
+            + 2 * layout.spare_window_bytes as u64;
         let held = self.outline.mirror_widths;
         let mut items = training.to_vec();
         items.extend([
             ("graph", self.graph_bytes(&layout)),
             ("mirrors' features", 4 * self.counts.mirrors * (held.features + held.labels) as u64),
             ("loading the graph", loading),
-            ("links", link_bytes * (u64::from(self.partitions) + 1)),
+            ("links", link_bytes * (u64::from(self.partitions) + 1) + layout.spare_window_bytes as u64),
             ("sockets", socket_bytes.saturating_sub(NEVER_RESIDENT_BYTES)),
             // As parsed, in lists that may be half empty, and in the optimizer and its twin.
             ("listed learning rates", 17 * (listed + copied)),

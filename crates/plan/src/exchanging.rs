@@ -28,6 +28,9 @@ const PORTION_WORDS_A_PARTITION: usize = 4 << 10;
 const LEAST_FRAME_WORDS: usize = 16 << 10;
 const MOST_FRAME_WORDS: usize = 96 << 10;
 
+/// With more partitions than this, a link's even share of the windows is too small for one that carries much.
+const FEW_PARTITIONS: u32 = 24;
+
 /// A small partition gets smaller chunks, so that each thread has this many.
 const CHUNKS_A_THREAD: usize = 8;
 
@@ -171,6 +174,11 @@ impl Demand<'_> {
             all_pages: pages + lane_pages * racks.most_lanes(),
             held_words: held as usize * (width + 1),
         }
+    }
+
+    pub(crate) fn spare_window_bytes(&self) -> usize {
+        let portion = Exchanging::portion(self.meta, self.outline.widest_exchange, self.partitions);
+        if self.partitions > FEW_PARTITIONS { 4 * self.threads * portion } else { 0 }
     }
 
     /// All but what a relay takes.

@@ -62,7 +62,7 @@ impl Exchange<'_> {
         let (each, checksum) = (self.scales_a_row(), Checksum::default());
         let rows =
             if each == 1 { CHUNK_SCALES.next_multiple_of(self.part.tile_rows) } else { self.chunk_rows() };
-        let cut = Cut { chunk_rows: [rows; 2], quotas: None, band_chunks: 1, steps: 1 };
+        let cut = Cut { chunk_rows: [rows; 2], quotas: None, band_chunks: 1, steps: 1, frame_lists: 0 };
         let exponents = Exponents { exchange: self, checksum: &checksum, room: Default::default() };
         let mut rooms =
             split(remote, self.replicas.partitions().map(|owner| self.lists_of(owner).len() * each));

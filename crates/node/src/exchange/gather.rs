@@ -22,7 +22,7 @@ use crate::flow::{Flow, Frame, Kind, LAST, Leg, Made, Piece, Position, Stream, T
 use crate::routes::Awaited;
 use crate::workers::Workspace;
 
-/// The positions that a meeting's rows take, from zero. Frames are read at the position of their first row.
+/// The positions that a meeting's rows take, from zero. Frames are read at the position of their rows.
 const WHOLE: Position = 1 << 30;
 
 /// A chunk is finished as soon as it can be, while it is in cache.
@@ -108,6 +108,8 @@ pub(super) struct Cut {
     /// The owned chunks whose own terms one thread adds together, and in how many steps it does.
     pub band_chunks: usize,
     pub steps: usize,
+    /// About how many lists a frame has.
+    pub frame_lists: usize,
 }
 
 struct Chunk<C> {
@@ -342,7 +344,9 @@ impl<'a, R: Reduction> Gather<'a, R> {
         let Self { routing, flow, .. } = *self;
         if way == Way::In {
             let meeting = self.meeting(owner);
-            return meeting.position(routing.awaited(owner, peer, meeting.rows.clone())[item].row());
+            // By its last row, so that the own terms of all its rows go first.
+            let sums = routing.awaited(owner, peer, meeting.rows.clone());
+            return meeting.position(sums[(item + self.cut.frame_lists).min(sums.len() - 1)].row());
         }
         let (before, all) = routing.place_at_owner(owner, routing.rows_for(owner).start + item);
         before as Position * WHOLE / all as Position

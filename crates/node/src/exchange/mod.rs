@@ -188,7 +188,13 @@ impl Exchange<'_> {
     fn cut(&self) -> Cut {
         let &Exchanging { pages, lane_pages, lane_chunk_rows, .. } = self.sizes();
         let chunk_rows = [self.chunk_rows(), lane_chunk_rows];
-        Cut { chunk_rows, quotas: Some([pages, lane_pages]), band_chunks: 1, steps: 1 }
+        Cut {
+            chunk_rows,
+            quotas: Some([pages, lane_pages]),
+            band_chunks: 1,
+            steps: 1,
+            frame_lists: self.frame_rows(),
+        }
     }
 
     /// The most rows in a frame.

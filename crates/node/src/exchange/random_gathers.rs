@@ -207,7 +207,8 @@ fn random_gather(replicas: Replicas, dice: Dice) -> Result<()> {
     let [owned, relayed, band_chunks, steps, more] =
         [0, 1, 2, 3, 4].map(|key| 1 + draw(dice, &[6, me, key]) % 3);
     let quota = (1 + more) * owned.max(relayed);
-    let cut = Cut { chunk_rows: [owned, relayed], quotas: Some([quota; 2]), band_chunks, steps };
+    let cut =
+        Cut { chunk_rows: [owned, relayed], quotas: Some([quota; 2]), band_chunks, steps, frame_lists: more };
     gather(&Random::new(replicas, dice, quota, finished), cut)?;
 
     let (count, sums) = (replicas.partitions().len(), [1, 700, 60_000][draw(dice, &[7]) % 3]);
@@ -253,7 +254,8 @@ fn a_late_peer_holds_up_only_the_rows_that_need_it() -> Result<()> {
                     std::thread::sleep(Duration::from_millis(1));
                 }
             }
-            let cut = Cut { chunk_rows: [1; 2], quotas: Some([100; 2]), band_chunks: 1, steps: 1 };
+            let cut =
+                Cut { chunk_rows: [1; 2], quotas: Some([100; 2]), band_chunks: 1, steps: 1, frame_lists: 1 };
             gather(&Random::new(replicas, dice, 100, &finished[replicas.mesh.me.index()]), cut)
         };
         on_replicas(count, Racks::default(), |_| 1, work)?;
@@ -264,7 +266,8 @@ fn a_late_peer_holds_up_only_the_rows_that_need_it() -> Result<()> {
 #[test]
 fn a_gather_whose_rows_never_become_ready_fails() {
     let work = |replicas: Replicas| {
-        let cut = Cut { chunk_rows: [1; 2], quotas: Some([100; 2]), band_chunks: 1, steps: 1 };
+        let cut =
+            Cut { chunk_rows: [1; 2], quotas: Some([100; 2]), band_chunks: 1, steps: 1, frame_lists: 1 };
         let finished = &AtomicUsize::new(0);
         gather(&Random { first_unready: 0, ..Random::new(replicas, Dice::new(0), 100, finished) }, cut)
     };

@@ -25,12 +25,34 @@ CAP_BYTES = 2_000_000_000
 PIECE = 1 << 21
 
 
+class Communities:
+    """Uneven communities of consecutive vertices, from which Chung-Lu edges are drawn."""
+
+    def __init__(self, random: np.random.Generator, vertices: int) -> None:
+        sizes = np.minimum(400 * (1 + random.pareto(1.2, vertices // 400 + 1)), vertices // 40)
+        self.starts = np.unique(np.r_[0, np.minimum(np.cumsum(sizes.astype(int)), vertices)])
+        self.mass = np.r_[0, np.cumsum(np.minimum(1 + random.pareto(1.3, vertices), 5000))]
+
+    def of(self, vertices: np.ndarray) -> np.ndarray:
+        return np.searchsorted(self.starts, vertices, "right") - 1
+
+    def draw(self, random: np.random.Generator, edges: int) -> tuple[np.ndarray, np.ndarray]:
+        starts, mass = self.starts, self.mass
+
+        def vertex_at(position: np.ndarray) -> np.ndarray:
+            return np.minimum(np.searchsorted(mass, position, "right") - 1, len(mass) - 2)
+
+        source = vertex_at(np.sort(random.random(edges)) * mass[-1])
+        community, anywhere = self.of(source), random.random(edges) < MIXING
+        low = np.where(anywhere, 0, mass[starts[community]])
+        high = np.where(anywhere, mass[-1], mass[starts[community + 1]])
+        return source, vertex_at(low + random.random(edges) * (high - low))
+
+
 def write_source(folder: Path, scale: float, features: int) -> None:
-    """Chung-Lu edges in uneven communities, and four giant hubs. Repeats are kept."""
+    """Edges in such communities, and four giant hubs. Repeats are kept."""
     random, vertices = np.random.default_rng(0), int(VERTICES * scale)
-    sizes = np.minimum(400 * (1 + random.pareto(1.2, vertices // 400 + 1)), vertices // 40)
-    starts = np.unique(np.r_[0, np.minimum(np.cumsum(sizes.astype(int)), vertices)])
-    mass = np.r_[0, np.cumsum(np.minimum(1 + random.pareto(1.3, vertices), 5000))]
+    communities = Communities(random, vertices)
     ids = random.permutation(vertices).astype(np.int32)
     drawn = int(PAIRS * scale)
     pairs = drawn + int(HUBS * HUB_REACH * vertices)
@@ -38,17 +60,9 @@ def write_source(folder: Path, scale: float, features: int) -> None:
     def create(name: str, dtype, *shape: int) -> np.ndarray:
         return np.lib.format.open_memmap(folder / f"{name}.npy", "w+", dtype, shape)
 
-    def vertex_at(position: np.ndarray) -> np.ndarray:
-        return np.minimum(np.searchsorted(mass, position, "right") - 1, vertices - 1)
-
     def draw(first: int) -> None:
         random, last = np.random.default_rng(first + 1), min(first + PIECE, pairs)
-        source = vertex_at(np.sort(random.random(last - first)) * mass[-1])
-        community = np.searchsorted(starts, source, "right") - 1
-        anywhere = random.random(last - first) < MIXING
-        low = np.where(anywhere, 0, mass[starts[community]])
-        high = np.where(anywhere, mass[-1], mass[starts[community + 1]])
-        target = vertex_at(low + random.random(last - first) * (high - low))
+        source, target = communities.draw(random, last - first)
         to_hub = random.random(last - first) > drawn / pairs
         source[to_hub] = random.integers(vertices, size=to_hub.sum())
         target[to_hub] = random.integers(HUBS, size=to_hub.sum())

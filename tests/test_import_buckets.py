@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -371,3 +372,23 @@ def test_objects_and_their_parts_have_a_type_that_seaweedfs_does_not_compress(la
     proxy.rule = rule
     lab.stratum(*SMALL, "s3://graphs/typed", "--share")
     assert types == {False: {"application/x-stratum"}, True: {"application/x-stratum"}}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request is given up after 35 s")
+def test_a_worker_outlasts_a_minute_in_which_its_bucket_fails(lab, proxy):
+    command = [*SMALL, "s3://graphs/d", "--threads=1"]
+    with held_at(lab, proxy, r"PUT .*/0\.0 ", *command, "--share") as leader:
+        leader.kill()
+        leader.wait()
+    outage: list[float] = []
+
+    def rule(request):
+        if re.match("PUT .*import-tasks", request.requestline) and not outage:
+            outage.append(time.monotonic())
+        is_out = outage and time.monotonic() < outage[0] + 60
+        return 503 if is_out and request.command == "PUT" else None
+
+    proxy.rule = rule
+    reach(worker := lab.start(*command, "--worker"), "sealing")
+    lab.stratum(*command, "--share")
+    worker.finish()

@@ -400,7 +400,11 @@ struct Limits {
 
 impl Limits {
     fn of(options: &Options) -> Self {
-        let memory_bytes = options.memory_bytes.min(address_space_limit());
+        let limit = address_space_limit();
+        // Without a cap nothing shrinks the buffers later, so most of the address space is left to the vertices.
+        let share =
+            if options.is_memory_a_cap { limit } else { Options::default().memory_bytes.max(limit / 4) };
+        let memory_bytes = options.memory_bytes.min(limit).min(share);
         let wanted =
             options.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
         let threads = (wanted as u64).min(memory_bytes / BYTES_PER_THREAD).clamp(1, MAX_THREADS);

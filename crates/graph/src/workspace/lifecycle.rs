@@ -55,7 +55,7 @@ impl<'a> Workspace<'a> {
         }
         let least_bytes =
             LEAST_CAP_BYTES + MORE_FOR_BUCKET_BYTES * if options.sharing == Sharing::Alone { 1 } else { 2 };
-        if options.bucket.is_some() && options.memory_bytes < least_bytes {
+        if options.bucket.is_some() && options.is_memory_a_cap && options.memory_bytes < least_bytes {
             bad_input!(
                 "writing to a bucket takes {}MB; raise --memory, or leave it out",
                 least_bytes / 1_000_000

@@ -15,6 +15,7 @@ process goes through in order. The map of ids is filled on all threads, and so a
 | between steps, which every worker spends | not timed | 2.12 to 2.18, or **0.43 µs a vertex** |
 | of which in the first clustering | | 1.39 to 1.47, or 0.29 µs |
 
+`benchmarks/import_parts.py` imports such a graph. It was written after these runs.
 The phases are those of the median run. Ids are random 64-bit integers, a vertex has 4 features, and the fingerprints are the same. At today's cost the cores need 6.8 s. Most of the gain in
 ordering communities should be from the larger tasks and an arena of `malloc` for each thread, but those were not timed apart.
 
@@ -59,11 +60,28 @@ The rules for tables are written for one row after another, and datasets and mes
 340 random tables were imported by b704d41e and by this build: alone, under a cap, and with a worker. They had text ids, repeats, unknown ends, kinds, pairs and twelve sorts of label,
 and over half were refused. All files, warnings and errors were the same, but for three tables that a cap of 30 MB refused. One of those took 28 MB before and 30 MB now.
 
+## Measurements in a file of text
+
+Without `--task`, every process goes through each such label again, to compare its spelling with the first 4,096. A task cannot do that, as it does not know them.
+
+| one CSV file of 2M vertices, 4 crowded cores: seconds to read it, three runs in turns | b704d41e | 546b66be | now |
+|---|---|---|---|
+| labels with all their digits | 1.7 to 1.8 | 2.4 to 2.7 | 1.8 to 2.0 |
+| labels with two decimals | 1.6 to 1.8 | 2.7 to 3.1 | 1.9 to 2.0 |
+
+Each label is now parsed once on each side, and allocates nothing. A task remembers fractions only among its first 4,096 texts, and lists no counts before a new number. These were not timed apart.
+Remembering all of them took 3.6 to 4.5 s. The whole import takes as many core-seconds as b704d41e's, or fewer.
+
+## A second comparison
+
+Another model imported 532 other random sources with b704d41e and with 546b66be, alone and with a worker. Of those 211 were accepted, and all files and messages were the same.
+Reading the code found [one wrong result](bugs/codes-that-are-one-number.md). It also showed that buffers took their share of all of a `ulimit -v`, which now counts as free memory does, down to b704d41e's 2 GB.
+
 ## What is left
 
 - The first clustering applies all moves on one thread, and waits for all threads 920 times in this import.
 - Every process numbers new ends on one thread, and labels that are text and mostly differ.
-- One file of text is one task, where its reading and its numbering had a thread each. With names for labels, 2M rows take 2.1 s as before. With measurements and no `--task`,
-  which every process goes through again, they take 2.5 to 3.0 s for 1.4 to 2.5. Remembering those cells too made it 3.6 to 4.5 s.
+- One file of text is one task, where its reading and its numbering had a thread each. With names for labels, 2M rows take 2.1 s as before. Measurements with no `--task` take up to a fifth longer, as above.
+- A bad row is told only once all tasks have read their vertices, and what they wrote stays until the end. That is 22 more bytes of scratch a vertex than b704d41e's peak, and up to 60 with measurements.
 - Every process reads all pairs, and with a drawn split of pairs all edges.
 - The leader hashes `ids.txt` on one thread, at 0.02 µs a vertex.

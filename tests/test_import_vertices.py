@@ -1,5 +1,6 @@
 """Tasks read vertices and find new ends, and give what reading row after row gives."""
 
+import json
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -138,3 +139,29 @@ def test_a_shared_import_may_say_how_many_workers_it_expects(lab):
     command = ["import", f"--edges={edges}"]
     assert shared(lab, *command, "--machines=1000")[0] == made(lab, *command)
     assert "--share" in lab.stratum(*command, "data", "--machines=2", code=2).stderr
+
+
+@pytest.mark.parametrize("rows", [COUNT + 1, 2, 1000])
+def test_codes_that_are_one_number_stay_apart_wherever_the_first_fraction_is(lab, rows):
+    count = min(COUNT, 20 * rows)
+    codes = [("250", "250.0", "401", "250.00", "250.1")[it % 5] for it in range(count)]
+    vertices = in_parts(lab, {"id": ROWS[:count], "label": codes}, ".csv", rows=rows)
+    command = ["import", vertices, dataset := lab.fresh("data"), edges_of(lab, [[0], [1]])]
+    lab.stratum(*(command := [*command, "--task=classes", "--draw-split=1,0,0", "--keep-order"]))
+    classes = (dataset / "classes.txt").read_text().split()
+    assert [classes[int(it)] for it in np.fromfile(dataset / "labels.bin", "<f4", count)] == codes
+
+    names = json.loads((dataset / "names.json").read_text())
+    (dataset / "names.json").write_text(json.dumps(names | {"revision": 1}))
+    assert "cannot make it again" in lab.stratum(*command, code=2).stderr
+
+
+@pytest.mark.parametrize("kind", ["measurements", "counts"])
+def test_labels_that_are_too_many_to_remember_reach_their_rows(lab, kind):
+    draw, ids = np.random.default_rng(2), np.arange(200_000)
+    labels = draw.integers(100_000, size=len(ids)) / (8 if kind == "measurements" else 1)
+    labels[::3], labels[-1] = labels[0], 0.5
+    vertices = in_parts(lab, {"id": ids, "label": labels}, ".csv", rows=len(ids) + 1)
+    options = [edges_of(lab, [[0], [1]]), "--draw-split=1,0,0", "--keep-order"]
+    found = made(lab, "import", vertices, *options)
+    assert found == made(lab, "import", vertices, *options, "--task=regression")

@@ -579,3 +579,7 @@ Those that are still open are also in the [known issues](../../README.md#known-i
 ## The large run
 
 - [SeaweedFS compressed second copies, and ran out of memory](second-copies-are-compressed.md)
+
+## Import on all threads
+
+- [Codes that are one number became one class](codes-that-are-one-number.md)

@@ -12,7 +12,7 @@ use stratum_base::bad_input;
 use super::Tables;
 use super::cell::{Cell, SavedCell};
 use super::doubts::Outermost;
-use super::labels::{Width, listed_numbers};
+use super::labels::{Width, is_fraction, listed_numbers};
 use super::spool::Spool;
 use super::vertex_rows::{Finding, Findings};
 use crate::Task;
@@ -22,8 +22,8 @@ const MOST_LISTED: u64 = 1 << 16;
 /// What it takes to know a text, besides two copies of it.
 const BYTES_PER_TEXT: u64 = 128;
 
-/// A fraction that is saved at this length is a measurement, and not worth remembering.
-const LONG_NUMBER_BYTES: usize = 12;
+/// Once a task has listed so many texts, its fractions are measurements, and not worth remembering.
+const FEW_LISTED: u64 = 1 << 12;
 
 /// Where a row's labels are.
 #[derive(Clone, Copy)]
@@ -164,10 +164,11 @@ impl<'a> LabelRows<'a> {
                 bad_input!("--label-separator is for a single column of labels; name only one")
             }
             _ if cells.iter().all(|cell| cell.says_missing()) => (Code::None, false),
-            [cell] if are_terms || cell.is_text() && matches!(self.task, None | Some(Task::Classes)) => (
-                Code::Text(self.texts.place_of(cell, is_left_out, findings)?),
-                !cell.number().is_some_and(f64::is_nan),
-            ),
+            [cell] if are_terms || cell.is_text() && matches!(self.task, None | Some(Task::Classes)) => {
+                let number = cell.number();
+                let place = self.texts.place_of(cell, number, is_left_out, findings)?;
+                (Code::Text(place), !number.is_some_and(f64::is_nan))
+            }
             _ => {
                 self.convert(cells)?;
                 if self.number_rows == 0 {
@@ -233,19 +234,27 @@ impl<'a> LabelRows<'a> {
 
 impl Texts {
     /// Lists a text unless it is known, and returns its place in the list.
-    fn place_of(&mut self, cell: Cell, is_left_out: bool, findings: &mut Findings) -> Result<u64> {
+    fn place_of(
+        &mut self,
+        cell: Cell,
+        number: Option<f64>,
+        is_left_out: bool,
+        findings: &mut Findings,
+    ) -> Result<u64> {
         self.saved.clear();
         postcard::to_io(&(SavedCell::of(cell), is_left_out), &mut self.saved)?;
-        let may_repeat =
-            self.saved.len() < LONG_NUMBER_BYTES || cell.number().is_none_or(|it| it.fract() == 0.0);
+        let may_repeat = self.listed < FEW_LISTED || number.is_none_or(|it| !is_fraction(it));
         if may_repeat && let Some(&at) = self.places.get(&self.saved) {
             self.repeated.extend((self.all[at].repeats == 0).then_some(at));
             self.all[at].repeats += 1;
             return Ok(self.all[at].listed_as);
         }
-        // A new name may be judged by how often the others have come before it.
-        self.list_repeats(findings)?;
-        if self.listed - self.listed_before > MOST_LISTED || self.held_bytes > self.most_bytes {
+        let forgets = self.listed - self.listed_before > MOST_LISTED || self.held_bytes > self.most_bytes;
+        // A new name may be judged by how often the others have come before it. A number never is.
+        if forgets || number.is_none() {
+            self.list_repeats(findings)?;
+        }
+        if forgets {
             (self.listed_before, self.held_bytes) = (self.listed, 0);
             self.places.clear();
             self.all.clear();

@@ -43,6 +43,10 @@ pub(super) struct LabelColumns<'a> {
     has_codes: bool,
     /// How each of the first numbers was written and how many rows have it, by its bits.
     spellings: HashMap<u64, (String, u64)>,
+    /// Among the texts before the first fraction, those that write such a number in another way, by their places.
+    respelled: HashMap<u64, String>,
+    /// The labels of the latest text.
+    row: Vec<f32>,
     terms: Option<Terms<'a>>,
     /// Whether the table that is being read says that its labels are text.
     pub are_typed_as_text: bool,
@@ -87,6 +91,8 @@ impl<'a> LabelColumns<'a> {
             texts: 0,
             has_codes: false,
             spellings: HashMap::new(),
+            respelled: HashMap::new(),
+            row: Vec::new(),
             are_typed_as_text: false,
             terms: separator.map(terms).transpose()?,
         })
@@ -108,12 +114,13 @@ impl<'a> LabelColumns<'a> {
         if let Some(terms) = &mut self.terms {
             return terms.push(cell, &mut self.classes);
         }
-        let row = self.class_or_number(cell, self.workspace.options.task)?;
-        self.width.check(row.len())?;
+        self.row.clear();
+        self.class_or_number(cell, self.workspace.options.task)?;
+        self.width.check(self.row.len())?;
         if !is_left_out {
-            self.seen.see(&row, &[cell]);
+            self.seen.see(&self.row, &[cell]);
         }
-        self.values.extend(&row)
+        self.values.extend(&self.row)
     }
 
     /// Refuses a task's first row of numbers, unless its columns are as wide as the earlier ones.
@@ -123,29 +130,32 @@ impl<'a> LabelColumns<'a> {
         self.width.check(widths.iter().sum())
     }
 
-    fn class_or_number(&mut self, cell: Cell, task: Option<Task>) -> Result<Vec<f32>> {
-        let (text, fraction) = (cell.text(), cell.number().filter(|it| it.fract().abs() > 0.0));
-        if let Some(number) = cell.number().filter(|_| text.bytes().all(|it| it.is_ascii_digit())) {
+    /// Fills [`Self::row`]. A table of measurements comes here with each of its rows.
+    fn class_or_number(&mut self, cell: Cell, task: Option<Task>) -> Result<()> {
+        let (text, number) = (cell.text(), cell.number());
+        if let Some(number) = number.filter(|_| text.bytes().all(|it| it.is_ascii_digit())) {
             self.compare_spelling(
                 number,
                 &text,
                 "write them alike if they are one class, or put a letter before each code",
             )?;
         }
+        let fraction = number.filter(|&it| is_fraction(it));
         match (task, fraction) {
-            (Some(_), _)
-                if fraction.is_some() || self.has_codes && cell.number().is_some_and(f64::is_finite) =>
-            {
+            (Some(_), _) if fraction.is_some() || self.has_codes && number.is_some_and(f64::is_finite) => {
                 self.begin_codes()?;
-                return Ok(vec![self.classes.code_name(&text)? as f32]);
+                return self.classes.code_name(&text).map(|code| self.row.push(code as f32));
             }
             (None, Some(_)) if self.are_typed_as_text => {
                 bad_input!("the label {text:?} is a number in a column of text; {NAMES_OR_QUANTITIES}")
             }
-            (None, Some(fraction)) => self.compare_spelling(fraction, &text, NAMES_OR_QUANTITIES)?,
+            (None, Some(fraction)) => {
+                self.compare_spelling(fraction, &text, NAMES_OR_QUANTITIES)?;
+                return self.classes.expect_numbers(&text).map(|()| self.row.push(fraction as f32));
+            }
             (None, None) => {
                 if let Some(whole) =
-                    cell.number().filter(|it| it.is_finite() && !text.bytes().all(|it| it.is_ascii_digit()))
+                    number.filter(|it| it.is_finite() && !text.bytes().all(|it| it.is_ascii_digit()))
                 {
                     self.count_spelling(whole, &whole.to_string());
                 }
@@ -153,12 +163,14 @@ impl<'a> LabelColumns<'a> {
                     listed_numbers(&text).filter(|all| all.iter().all(|it| [0.0, 1.0].contains(it)))
                 {
                     // So that a name among such lists is refused as one among numbers is.
-                    self.classes.expect_numbers(&text)?;
-                    return Ok(flags);
+                    return self.classes.expect_numbers(&text).map(|()| self.row = flags);
                 }
             }
             (Some(_), _) => {
-                _ = cell.number().filter(|it| it.is_finite()).map(|it| self.count_spelling(it, &text))
+                let first = number.filter(|it| it.is_finite()).and_then(|it| self.count_spelling(it, &text));
+                if first.is_some_and(|it| it != text) {
+                    self.respelled.insert(self.texts - 1, text.to_string());
+                }
             }
         }
         let (known, code) = (self.classes.names().len(), self.classes.code(cell)?);
@@ -166,10 +178,12 @@ impl<'a> LabelColumns<'a> {
         if task.is_none() && known < self.classes.names().len() && known == COMPARED_SPELLINGS {
             check_are_classes("the labels", &self.classes.tally())?;
         }
-        Ok(vec![code as f32])
+        self.row.push(code as f32);
+        Ok(())
     }
 
-    /// Makes names of the whole numbers that came before the first fraction, as `250.0` does before `250.1`.
+    /// Makes names of the whole numbers that came before the first fraction, as `250.0` does before `250.1`. Each
+    /// keeps its own spelling, since a task gives a text's label to all its later rows too.
     fn begin_codes(&mut self) -> Result<()> {
         if std::mem::replace(&mut self.has_codes, true) || self.spellings.is_empty() {
             return Ok(());
@@ -183,10 +197,13 @@ impl<'a> LabelColumns<'a> {
         if texts.len() < self.spellings.len() || texts.len() == COMPARED_SPELLINGS {
             bad_input!("it has a fraction after many or long whole numbers; put a letter before each code");
         }
+        if !self.respelled.is_empty() {
+            self.workspace.differs_since(2)?;
+        }
         for rows in self.workspace.tasks(earlier.shape[0], 8) {
-            for value in earlier.floats(&[rows])? {
-                let code =
-                    texts.get(&value.to_bits()).map(|text| self.classes.code_name(text)).transpose()?;
+            for (place, value) in rows.clone().zip(earlier.floats(&[rows])?) {
+                let text = self.respelled.get(&place).or_else(|| texts.get(&value.to_bits()).copied());
+                let code = text.map(|text| self.classes.code_name(text)).transpose()?;
                 self.values.extend(&[code.map_or(f32::NAN, |it| it as f32)])?;
             }
         }
@@ -327,6 +344,10 @@ impl Width {
     pub fn get(&self) -> usize {
         self.0.unwrap_or(1)
     }
+}
+
+pub(super) fn is_fraction(number: f64) -> bool {
+    number.fract().abs() > 0.0
 }
 
 /// The numbers of a list that was saved as text, such as `[0, 1]` or NumPy's `[0. 1.]`.

@@ -16,6 +16,8 @@ pub(super) struct Spool<'a> {
     file: Option<ScratchFile>,
     held: Vec<u8>,
     most_held_bytes: usize,
+    /// The latest record.
+    record: Vec<u8>,
 }
 
 impl<'a> Spool<'a> {
@@ -26,6 +28,7 @@ impl<'a> Spool<'a> {
             file: None,
             held: Vec::new(),
             most_held_bytes: (spare_bytes as usize / 32).max(1 << 13),
+            record: Vec::new(),
         }
     }
 
@@ -50,9 +53,11 @@ impl<'a> Spool<'a> {
 
     /// Adds one of the records that [`Records`] reads.
     pub fn record(&mut self, record: &impl Serialize) -> Result<()> {
-        let bytes = postcard::to_allocvec(record)?;
+        let mut bytes = std::mem::take(&mut self.record);
+        bytes.clear();
+        postcard::to_io(record, &mut bytes)?;
         self.extend(&[u32::try_from(bytes.len())?])?;
-        self.extend(&bytes)
+        self.extend(&bytes).map(|()| self.record = bytes)
     }
 
     pub fn finish(self, output: &mut Output) -> Result<()> {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bytemuck::cast_slice;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use stratum_base::BadInput;
 
 use super::Tables;
@@ -53,11 +53,20 @@ pub(super) enum Section {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Finding<'a> {
     /// The task's next kind, as a [`SavedCell`].
-    Kind(&'a [u8]),
+    Kind(#[serde(serialize_with = "all_at_once")] &'a [u8]),
     /// The task's next text, as a [`SavedCell`] and whether it is left out, with how many rows it stands for.
-    Label { saved: &'a [u8], rows: u64 },
+    Label {
+        #[serde(serialize_with = "all_at_once")]
+        saved: &'a [u8],
+        rows: u64,
+    },
     /// How many numbers each column of labels has.
     Widths(Vec<usize>),
+}
+
+/// Serde would write the same bytes one by one.
+fn all_at_once<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 /// A task's findings, each with the row at which it was made.

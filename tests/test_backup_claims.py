@@ -303,3 +303,13 @@ def test_verify_misses_no_epoch_that_a_lower_keep_epochs_has_let_go(lab: Lab) ->
     copies = [job.run.folder / f"machines/{it}/epochs" for it in ("m0", "m1")]
     wait_until("`verify` to pass", lambda: lab.start("verify", job.run).wait() == 0, 60)
     assert not any((it / "000003").exists() for it in copies)
+
+
+def test_verify_misses_one_that_a_finished_run_has_lost(lab: Lab) -> None:
+    """It saves no next epoch, so it keeps what it did."""
+    training = {"keep_epochs": "all", "eval_every": 0}
+    lab.train(job := lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 1)))
+    lab.stratum("verify", lab.train(job.update(training={"keep_epochs": 2})))
+    for copy in list(job.run.folder.glob("machines/*/epochs/000003")):
+        shutil.rmtree(copy)
+    assert "epoch 3 has 0 of the 2" in lab.stratum("verify", job.run, code=1).stderr

@@ -11,7 +11,7 @@ import pytest
 
 import graphs
 from faults import Underway, await_status, status
-from harness import grid, wait_until
+from harness import grid, kill_with_descendants, wait_until
 from sites import MANUAL, Site
 from test_hindered_nodes import drop_calls_to, needs_nftables
 from test_passes import end, job_by_hand, join
@@ -46,6 +46,23 @@ def test_no_new_etcd_is_advised_while_a_firewall_parts_its_living_members(isolat
     lab.run("nft", "delete table inet cut")
     site.underway.save_more(20)
     assert not any("--new-etcd" in it["reason"] for it in site.run.events("stalled"))
+
+
+def test_it_is_advised_if_only_two_of_five_members_are_left_and_the_rest_named_as_gone(lab):
+    underway, names = Underway(lab, job := job_by_hand(lab, 8)), "abcdefgh"
+    agents = dict(zip(names, join(lab, job, underway.train, names), strict=True))
+    underway.save_more()
+    underway.wait_for("five members", lambda: len(underway.pids("etcd")) >= 5)
+    underway.train.kill()
+    underway.train.wait()
+    members = [name for name in names if underway.pids("etcd", machine=name)]
+    gone = sorted(set(names) - set(members[:2]))
+    for name in gone:
+        kill_with_descendants(agents[name].pid)
+
+    train = Underway(lab, job.update(**grid(2, 1)), "--gone", ",".join(gone)).train
+    train.wait_for("the advice", lambda: "etcd has no quorum" in train.log.read_text())
+    assert "--new-etcd" in train.log.read_text()
 
 
 def test_status_waits_for_the_election_that_a_newcomer_waits_for(lab):

@@ -156,6 +156,28 @@ def test_nor_does_one_of_a_release_that_named_no_lineage(lab: Lab) -> None:
     fail_if_a_mixture_gives_the_old_weights(lab, old, new)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing tells them apart")
+def test_nor_one_of_that_release_whose_runs_differ_only_in_their_origin(lab: Lab) -> None:
+    first = lab.job(lab.dataset(graphs.messy()), training={"epochs": 2}, **grid(2, 1))
+    second = successor(lab, first, 2, optimizer={"lr": 0.001})
+    old, new = successor(lab, first, 12), successor(lab, first, 6)
+    for job, origin in ((old, first), (new, second)):
+        lab.stratum("train", job, "--from", lab.train(origin))
+        rewrite_manifests(job.run, 0, lineage=None)
+    fail_if_a_mixture_gives_the_old_weights(lab, old, new)
+
+
+def test_a_reference_that_is_mixed_with_another_or_with_a_run_is_refused(lab: Lab) -> None:
+    new = lab.job(lab.dataset(graphs.messy()), **grid(2, 1))
+    old = successor(lab, new, 12, optimizer={"lr": 0.001})
+    lab.export(reference := lab.reference(new))
+    for other in (lab.reference(old), lab.train(old)):
+        mixed = lab.fresh("mixed")
+        for run in (other, reference):
+            lab.run("cp", "-aT", run, mixed)
+        assert "of another job" in lab.stratum("export", mixed, "out", code=2).stderr
+
+
 def test_nor_one_with_a_run_that_ended_before_the_inherited_epochs_do(lab: Lab) -> None:
     lab.train(first := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
     lab.stratum("train", new := successor(lab, first, 8), "--from", first.run)

@@ -14,6 +14,9 @@
 Now every command hands over only what the job keeps, and a prediction's own epoch. The others stay in the folder, where `export` finds them and the collection from real machines gives them a second copy.
 The restorer, `verify` and the backup share that rule (`asked_for` in `crates/protocol/src/backup.rs`).
 
+**Once more.** With that rule, `verify` passed a finished run that had lost every copy of an older epoch, while `export` of that epoch failed and said to see `verify`. The release had failed it.
+A finished run's older epoch is now excused only if `kept/` has a good copy (`test_verify_misses_one_that_a_finished_run_has_lost` in `tests/test_backup_claims.py`).
+
 **Not chosen.** Planning for all that the last record keeps would refuse a run that fits. Bringing the lower setting into force at once would delete epochs of a run that trains nothing.
 
 **Tests.** `machines_get_no_more_epochs_than_their_job_keeps` in `crates/submit/src/restore.rs`, and `test_a_finished_run_with_a_lower_keep_epochs_fits_its_new_disks` in `tests/test_disks.py`.

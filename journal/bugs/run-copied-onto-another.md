@@ -22,6 +22,9 @@ So might holding every record to the log's hash, once a lost epoch has been redo
 
 **Cost.** Every command reads one more record and manifest from each store in the folder, all at once. A store that hangs for 3 s is not judged.
 
+**Tried again,** with learned embeddings, backups, `--from` and the release's runs. A reference has no assignment, so its folder was never judged: copied over a longer one, it was "finished, with epoch 11 of 8 saved" and exported the other's weights.
+Its folder is now refused if it has any other store, or a committed epoch that neither its log nor its commit log has. A reference records each epoch first, so one damaged file refuses no sound one.
+
 **Tests.** Those of copied runs and mixtures in `tests/test_identity.py`. One shows that a job which a later build calls otherwise still passes.
 
-**What is left.** Two runs of 0.2.0 that differ only in their `--from` left nothing that tells their later epochs apart.
+**What is left.** Two runs of 0.2.0 that differ only in their `--from` left nothing that tells their later epochs apart. That has an expected failure.

@@ -231,6 +231,7 @@ impl Archive {
             archive.judge();
         }
         archive.read_own_stores();
+        archive.folder.check_is_one_reference(&archive.log)?;
         if let Some(it) = &archive.assignment {
             archive.folder.check_is_one_run(&archive.log, &it.subject)?;
         }

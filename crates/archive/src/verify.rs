@@ -111,8 +111,13 @@ fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>
     let asked = commit_log.get(saved).zip(subject).map(|(last, subject)| {
         asked_for(last, training(&subject.job).keep, &commit_log.since(0).iter().map(|it| it.epoch).collect())
     });
+    // A run that has finished saves no next one. It keeps the others too, so its folder must have them.
+    let has_finished =
+        commit_log.get(saved).zip(subject).is_some_and(|(last, it)| last.ends(&training(&it.job)));
+    let is_in_folder = |it: &Finding| archive.folder.kept().iter().any(|(name, _)| it.good.contains(name));
     let is_let_go = |it: &Finding| {
-        it.bad.is_empty() && promise.lacking(it) > 0 && asked.is_some_and(|asked| !asked.keeps(it.epoch))
+        let is_unasked = asked.is_some_and(|asked| !asked.keeps(it.epoch));
+        it.bad.is_empty() && promise.lacking(it) > 0 && is_unasked && (!has_finished || is_in_folder(it))
     };
     let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch) && !is_given_up(it) && !is_let_go(it);
     let stands_in = |it: &Finding| {

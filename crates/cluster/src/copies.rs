@@ -3,6 +3,7 @@
 //! A copy has its original's credentials, and so the same stores on the machines. A folder that has only moved lacks
 //! nothing that those have, and an old image that is put back in the run's place must catch up with them.
 
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,11 +19,15 @@ use crate::assignment::{ASSIGNMENT_FILE, Assignment, Subject};
 use crate::disk::{Folder, last_recorded, replace_durably, store_at};
 use crate::events::LogState;
 use crate::process::background;
-use crate::run_folder::{CREDENTIALS, EVENTS, RunFolder};
+use crate::run_folder::{CREDENTIALS, EVENTS, REFERENCE_MACHINE, RunFolder};
 
 /// The record of `epoch`, or of the later one that has skipped it.
 fn record_in(store: &Path, epoch: Epoch) -> Option<Record> {
     store_at(store).records_from(epoch).ok()?.into_iter().next().filter(|it| it.first_epoch() <= epoch)
+}
+
+fn newest_committed(store: &Store<Folder>) -> Option<Epoch> {
+    store.epochs().into_iter().rev().find(|&it| store.label_of(it).is_some())
 }
 
 /// What tells a run's epochs from another's.
@@ -39,7 +44,7 @@ struct Judge {
 impl Judge {
     /// The newest committed epoch in `store`, if that is not the run's.
     fn foreign_epoch(&self, store: &Store<Folder>) -> Option<Epoch> {
-        let epoch = store.epochs().into_iter().rev().find(|&it| store.label_of(it).is_some())?;
+        let epoch = newest_committed(store)?;
         let copy = store.manifest(epoch).ok()?;
         let is_foreign = match copy.lineage.as_ref().zip(self.lineage.as_ref()) {
             Some((theirs, ours)) => theirs != ours && (epoch > self.inherited || self.is_contradicted(&copy)),
@@ -89,6 +94,28 @@ impl RunFolder {
                 format!("{} is a hard link, and cannot be replaced by a copy", path.display())
             })
         })
+    }
+
+    /// Fails if the folder has a reference's results together with any others. A reference has no lineage to judge by.
+    ///
+    /// It has the only store, and records each epoch before it commits the copy. So a later copy is not its own.
+    pub fn check_is_one_reference(&self, log: &LogState) -> Result<()> {
+        let store = store_at(self.machine(REFERENCE_MACHINE));
+        if self.follower().is_some() || !self.machines().contains(&REFERENCE_MACHINE.into()) {
+            return Ok(());
+        }
+        let is_unrecorded =
+            |epoch| store.records_from(epoch).is_err_and(|error| error.kind() == ErrorKind::NotFound);
+        if self.stores().iter().any(|(_, path)| *path != store.0.root && path.exists())
+            || newest_committed(&store).is_some_and(|it| it > log.told.epoch && is_unrecorded(it))
+        {
+            bad_input!(
+                "{} has a reference's epochs and those of another job, as if one had been copied onto the other. Copy \
+                 it again, into an empty folder",
+                self.0.display()
+            );
+        }
+        Ok(())
     }
 
     /// Fails if a store's newest epoch is another run's. It could pass for the latest, or for the run's own of that number.

@@ -608,8 +608,9 @@ impl Monitor {
             let silent = self.spec.silent(self.detector.known(), |it| self.detector.get(it).is_some());
             let members = self.detector.present().filter(|(_, it)| it.etcd_member == Some(true));
             let members = Vec::from_iter(members.map(|(machine, _)| machine.clone()));
-            // Three are most of the largest etcd. With two machines, the submitter is the third member.
-            let are_most = members.len() >= self.detector.present().count().clamp(2, 3);
+            // Three are most of the largest etcd. With two machines, the submitter is the third member. Those that
+            // are gone count, since an etcd with no quorum cannot have dropped their members.
+            let are_most = members.len() >= (self.detector.present().count() + silent.len()).clamp(2, 3);
             if are_most && silent.iter().all(|it| self.spec.is_gone(it)) {
                 return Some(Remedy::ConnectEtcd { machines: members });
             }

@@ -17,7 +17,7 @@ use crate::placement::{Allotment, LINK_SHARE};
 use crate::prices::{Bill, CONTENTION, STRAGGLING, Unit};
 use crate::stage::Work;
 
-/// Computing and exchanging overlap, but an exchange's first rounds, its last and its mirrors' pass cannot. Their
+/// Computing and exchanging overlap, but an exchange's first frames, its last chunks and its mirrors' pass cannot. Their
 /// time together is this norm of the two: about the longer if that is much longer, and 1.4 times it if they are equal.
 const OVERLAP_NORM: f64 = 2.0;
 
@@ -313,7 +313,11 @@ impl Layout<'_> {
     /// The chunks in which a partition's sums are finished. One thread takes a chunk through its pass.
     fn chunks(&self, work: &Work, counts: &Counts, threads: usize) -> u64 {
         let chunk_tiles = work.widest_exchange.map_or(1, |width| {
-            Exchanging::chunk_tiles(&self.graph.meta, width, counts.tiles as usize, threads)
+            Exchanging::chunk_tiles(
+                &self.graph.meta,
+                width,
+                [self.split.partitions() as usize, counts.tiles as usize, threads],
+            )
         });
         counts.tiles.div_ceil(chunk_tiles as u64)
     }

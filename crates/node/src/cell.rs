@@ -160,6 +160,7 @@ impl Cell {
         if plan.racks.relays() {
             self.part.meet_relays(replicas, plan)?;
         }
+        mesh.widen_windows(self);
         // Like the tiles, they are part of no epoch.
         mesh.move_bytes_sent(&mut Default::default());
         self.workers.take_link_wait();

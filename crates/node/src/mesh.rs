@@ -22,6 +22,7 @@ use stratum_wire::{
 
 use crate::cell::Cell;
 use crate::generation::{Generation, HungUp, LinkFailed};
+use crate::routes::Routes;
 
 const _: () = assert!(
     Channel::memory_bytes(false) <= LINK_BYTES && Channel::memory_bytes(true) <= TLS_LINK_BYTES,
@@ -104,22 +105,19 @@ impl Peer {
     }
 }
 
-/// By partition, how much wider its link's window is than the usual one.
+/// Deals a node's spare window out to the links that carry many `sums` one way. Returns each partition's bytes.
 ///
 /// A link carries a window in each round trip, and that takes long if a host pauses either machine. Two partitions that
 /// share a community send each other many windows of sums, and all others would wait for them.
-fn spare_windows(Cell { part, layout, .. }: &Cell) -> Vec<usize> {
-    let excess = Vec::from_iter((0..part.first_ranks.len() as u32 - 1).map(|from| {
-        // The sums that go back are about as many, and are not all known yet.
-        let sums =
-            [false, true].map(|way| part.routes(way).awaited(Partition(from), 0..part.owned_rows()).len());
-        (PACKED_COLUMN_BYTES * layout.exchanging.width * sums[0].max(sums[1]))
-            .saturating_sub(2 * layout.window_bytes)
+fn spare_windows(Cell { part, layout, .. }: &Cell, sums: impl Fn(&Routes, Partition) -> usize) -> Vec<usize> {
+    let excess = Vec::from_iter((0..part.first_ranks.len() as u32 - 1).map(Partition).map(|other| {
+        let most = sums(part.routes(false), other).max(sums(part.routes(true), other));
+        (PACKED_COLUMN_BYTES * layout.exchanging.width * most).saturating_sub(2 * layout.window_bytes)
     }));
-    let all = excess.iter().sum::<usize>().max(layout.spare_window_bytes).max(1);
+    let (spare, all) = (layout.spare_window_bytes, excess.iter().sum::<usize>());
     excess
         .iter()
-        .map(|&bytes| (bytes as u128 * layout.spare_window_bytes as u128 / all as u128) as usize)
+        .map(|&bytes| (bytes as u128 * spare as u128 / all.max(spare).max(1) as u128) as usize)
         .collect()
 }
 
@@ -149,14 +147,15 @@ impl Mesh {
     ) -> Result<(Self, JoinHandle<()>)> {
         let (plan, me) = (&cell.setup.plan, cell.setup.node);
         let (partition, stage) = plan.cell_of(me);
-        let wider = spare_windows(cell);
+        let more_unread =
+            spare_windows(cell, |routes, from| routes.awaited(from, 0..cell.part.owned_rows()).len());
         let peer = |node: NodeId| {
             let (machine, address) = (plan.cells[node.index()].machine, start.peers[node.index()]);
             let is_remote = machine != plan.cells[me.index()].machine;
             (node != me).then(|| {
-                let more = wider.get(plan.cell_of(node).0.index()).copied().unwrap_or(0);
+                let more = more_unread.get(plan.cell_of(node).0.index()).copied().unwrap_or(0);
                 let mut link =
-                    Channel::new(node, address, cell.layout.window_bytes + more, cell.setup.tls && is_remote);
+                    Channel::new(node, address, cell.layout.window_bytes, cell.setup.tls && is_remote);
                 // A machine's stages join their replicas one after another. All at once, the handshakes of a large
                 // grid would queue for so long that the network would look cut.
                 let order = if is_remote { cmp::Ordering::Equal } else { plan.cell_of(node).1.cmp(&stage) };
@@ -196,6 +195,14 @@ impl Mesh {
                     .unwrap_or_else(|error| generation.fail(&error.into()));
             })?;
         Ok((mesh, thread))
+    }
+
+    /// Widens the windows of the links that send most. That is known only once the replicas have swapped their edges.
+    pub fn widen_windows(&self, cell: &Cell) {
+        let more = spare_windows(cell, |routes, to| routes.lists_for(cell.part.ranks_of(to)).len());
+        for (replica, bytes) in self.replicas.iter().zip(more).filter(|&(_, bytes)| bytes > 0) {
+            replica.iter().for_each(|peer| peer.link.widen_window(bytes));
+        }
     }
 
     /// Waits for as long as it takes every peer to join. It does so even if one has hung up already, since a peer that

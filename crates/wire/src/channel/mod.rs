@@ -87,6 +87,11 @@ impl Channel {
         self.receiver = Mutex::new(Receiver::new(bytes));
     }
 
+    /// Lets so many more bytes be unacknowledged, and makes room for their copy.
+    pub fn widen_window(&self, more_bytes: usize) {
+        lock(&self.sender).widen(more_bytes);
+    }
+
     /// Has fewer heartbeats while it has nothing to deliver, so a cut shows a little later. Both ends must agree.
     pub fn rest_when_idle(&self) {
         lock(&self.sender).rests = true;

@@ -20,6 +20,14 @@ impl Ring {
         self.len
     }
 
+    /// Gives it a larger `capacity`.
+    pub fn grow(&mut self, capacity: usize) {
+        self.bytes.rotate_left(std::mem::take(&mut self.start));
+        let mut bytes = vec![0; capacity];
+        bytes[..self.len].copy_from_slice(&self.bytes[..self.len]);
+        self.bytes = bytes;
+    }
+
     pub fn push(&mut self, new: &[u8]) {
         assert!(self.len + new.len() <= self.bytes.len(), "the window is full");
         let end = (self.start + self.len) % self.bytes.len();
@@ -46,6 +54,17 @@ impl Ring {
 
 #[cfg(test)]
 proptest::proptest! {
+    #[test]
+    fn it_keeps_its_bytes_as_it_grows(before in 1..100usize, kept in 0..50usize, added in 0..50usize) {
+        let (mut ring, all) = (Ring::new(100), Vec::from_iter(0..=255u8));
+        ring.push(&all[..before]);
+        ring.keep_last(kept);
+        ring.push(&all[before..before + added]);
+        ring.grow(200);
+        ring.push(&all[before + added..before + added + 100]);
+        assert_eq!(ring.start_of_last(ring.len()), &all[before.saturating_sub(kept)..before + added + 100]);
+    }
+
     #[test]
     fn it_holds_the_last_bytes_however_they_wrap(steps in proptest::collection::vec((0..9000usize, 0..12_000usize), 1..30)) {
         let (mut ring, mut due, mut next) = (Ring::new(20_001), Vec::new(), (0..=250u8).cycle());

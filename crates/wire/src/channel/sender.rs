@@ -95,6 +95,11 @@ impl Sender {
         }
     }
 
+    pub fn widen(&mut self, more_bytes: usize) {
+        self.window_bytes += more_bytes;
+        self.unacknowledged.grow(self.window_bytes);
+    }
+
     pub fn is_accepted(&self) -> bool {
         self.current.as_ref().is_some_and(|current| current.is_accepted)
     }

@@ -2,7 +2,7 @@
 
 use std::cmp::{Ordering, min_by};
 
-use stratum_plan::Plan;
+use stratum_plan::{Plan, Stash};
 
 use crate::cuts::{Cut, Cutter};
 use crate::delta_coding::DeltaCoding;
@@ -45,8 +45,16 @@ impl<'a> Candidate<'a> {
         let lopsided = layout.placement.crowding > BALANCE_AIM - 0.1;
         let many_links = layout.split.partitions() > layout.placement.machines;
         let spills = unscored.cut.peak_spill_bytes() > 0;
-        let penalties =
-            [(heavy, MISSED_AIM), (lopsided, MISSED_AIM), (many_links, MANY_LINKS), (spills, SPILLING)];
+        // It would do without a machine on a probe's word, and have no room to relieve one that proves slower.
+        let parks = unscored.cut.stages.iter().any(|stage| stage.stash.contains(&Stash::Park));
+        let cramped = parks && layout.placement.leaves_some_out;
+        let penalties = [
+            (heavy, MISSED_AIM),
+            (lopsided, MISSED_AIM),
+            (cramped, MISSED_AIM),
+            (many_links, MANY_LINKS),
+            (spills, SPILLING),
+        ];
         let penalty: f64 =
             penalties.iter().filter(|(applies, _)| *applies).map(|(_, factor)| factor).product();
         Self { score: unscored.cut.time.seconds * penalty, ..unscored }

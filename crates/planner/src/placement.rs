@@ -161,6 +161,8 @@ pub(crate) struct Placement {
     pub least: Allotment,
     /// How many machines have nodes.
     pub machines: u32,
+    /// Whether that is fewer than were offered.
+    pub leaves_some_out: bool,
     /// The most nodes on a machine, over the mean of the machines in use.
     pub crowding: f64,
     /// All machines' mean [steal](Hardware::steal). Which of them suffers it changes within minutes.
@@ -263,6 +265,7 @@ impl Placement {
             least: classes.iter().map(|it| it.allotment).reduce(Allotment::worse).expect("a grid has a cell"),
             classes,
             machines,
+            leaves_some_out: (machines as usize) < resources.machines.len(),
             crowding: fullest * f64::from(machines) / cells as f64,
             steal: resources.machines.iter().map(|it| it.hardware.steal).sum::<f64>() / claims.len() as f64,
             most_cached: cached.into_iter().max().unwrap_or(0),

@@ -68,7 +68,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [fused passes](fused-passes.md): entry-wise work and its checksums in registers, by an interpreter and not by generated code.
 - [passes and memory](passes-and-memory.md): prefetching from within products, skipping rows of zeros, and why products are slower on a full host.
 - [pipeline](pipeline.md): keeping the pipeline full with a stash of fixed size.
-- [all-to-all](all-to-all.md): the threads and bytes of the exchange between partitions.
+- [sums-on-arrival](sums-on-arrival.md): an exchange without rounds, and what still holds 11 and 128 machines back.
 - [mirrors](mirrors.md): mirrors chosen by what they save, and sums on a third partition.
 - [planning-from-a-summary](planning-from-a-summary.md): dataset format 2, and machines that check their own parts and count a plan's edges.
 - [large-run](large-run.md): making and training a graph of over 2^32 edges, with its hashes and where the time went.
@@ -88,7 +88,6 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [against-the-release](against-the-release.md): the main job against two earlier builds and PyG, and one node from 1 to 32 cores.
 - [program-size](program-size.md): why the program must stay small, and the builds that were tried.
 - [waiting](waiting.md): what an epoch on separate machines waits for, with the latest comparison.
-- [exchange as a flow](exchange-as-a-flow.md): why links and cores are idle together, and the legs of an all-to-all.
 - [scale](scale.md): what broke on leaving one host, and what the network costs.
 
 ## Connections and security
@@ -129,6 +128,8 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [telling](telling.md): reporting a stall in time, with a watcher for each kind.
 - [quorum](quorum.md): a vote of our own on who may go on when machines are missing.
 - [crowded-links](crowded-links.md): rules for giving up a slow link.
+- [all-to-all](all-to-all.md): the threads and bytes of an exchange in rounds.
+- [exchange as a flow](exchange-as-a-flow.md): why links and cores are idle together, and the legs of an all-to-all.
 
 ## Running and checking it
 

@@ -583,3 +583,7 @@ Those that are still open are also in the [known issues](../../README.md#known-i
 ## Import on all threads
 
 - [Codes that are one number became one class](codes-that-are-one-number.md)
+
+## Sums on arrival
+
+- [An exchange ended with rows unfinished](rows-left-unfinished.md)

@@ -3,13 +3,12 @@
 | step | before | now | measured on |
 |---|---|---|---|
 | a one-line change in `crates/node`, until there is a binary | 208 s | 21 s, and 3.5 s for a second edit of that line | 2 cores before, 8 now |
-| the lints and the engine's tests | no such command | `make check`: its Python tests took 279 s, and the node's unit tests over 300 | half of 8 cores |
-| builds, lints and Rust tests from a fresh clone | about 10 min, estimated | 12 min | half of 32 cores now |
-| the 1,808 end-to-end tests outside `tests/oracle` | about 30 min, estimated | 1,685 of them in 12.2 min | the same |
-| all of `.ci/run` | 39 to 45 min | 21 to 23 min, **estimated** | 32 idle cores |
+| the lints and the engine's tests | no such command | 276 s for `make check`, with its build | 32 cores, shared with other work |
+| builds, lints and Rust tests from a fresh clone | about 10 min, estimated | 7.2 min | 32 idle cores |
+| pytest | about 30 min, estimated | 13.4 min, for 3,749 tests | the same |
+| all of `.ci/run` | 39 to 45 min | **20.6 min** | the same |
 
-The new arrangement was tried on a host whose other half was busy with other work, so these times are upper bounds. No test failed. The host's disk
-filled up from that other work, and the trial was stopped. The 1,895 tests that it had not finished then ran on 8 cores, in 13.8 minutes, and none failed.
+That is one run, of 17184c62, with the packages' downloads cached. The phases below are from an earlier trial, on a host whose other half was busy.
 
 ## The problem
 
@@ -25,7 +24,7 @@ Before pytest, cargo ran over 60 test programs one after another. And the smalle
 | end-to-end tests | 12,800 for 1,685 of 1,808 | 731 | They used 17 cores, a test took 11 s on average, and the longest took 276 s. Ray and Slurm are 27% of the workers' time. |
 | the other 124, and `tests/oracle` | 4,500 | 830, on 8 cores | |
 
-That is 27,700 core-seconds in all, so **the limit on 32 cores is 14.4 minutes.** The estimate for idle cores is 7 to 8 minutes before pytest, and 14 to 15 in it.
+That is 27,700 core-seconds in all, so **the limit on 32 cores is 14.4 minutes.**
 The tests peaked at 27 GB of memory and 12,800 threads, of the 32,768 process ids that the host has.
 
 ## What was changed

@@ -3,20 +3,21 @@
 **Decision.** An exchange no longer goes in rounds, each of which needed a frame from every peer. Each link carries its list of sums in large frames, any thread adds a frame
 when it arrives, and a chunk of rows is finished when it lacks nothing. [The exchange](../docs/exchange.md) describes it. The rounds are deleted, and were last in b704d41e. No bit changes.
 
-**The goal of three times the speed is not met.** The gain is about 1.15 on 128 machines, and none on 11.
+**The goal of three times the speed is not met.** The gain is about 1.15 on 128 machines, and none is shown on 11.
 
 | job | rounds, s an epoch | on arrival | turns |
 |---|---|---|---|
 | the main job on 128 machines, 128 x 1 | 53.8 | **46.7**; 59.3 and 62.3 before the wider windows | one run each |
 | the main job on 11 machines, the planner's choice | 71.5, 73.2; 84.7, 91.9 | 97.5, 93.1; 98.3, 90.5, on 10 machines | two |
-| the same, pinned to 11 x 4 | | 73.1 without delta coding, 83.9 with it | one run each |
+| the same on other machines, once the planner kept all 11 | 136.3, 134.0 | 81.9, 94.1; 180.3, 94.6 | new, old, new |
+| the first machines, pinned to 11 x 4 | | 73.1 without delta coding, 83.9 with it | one run each |
 | 8 layers on 11 machines, both delta-coded | 18.9, 18.9; 20.3, 19.3 | 19.0, 19.1 | |
 | one host, 4 layers, 128 x 1 | 12.9 (12.2 to 13.3) | 11.0 (10.4 to 11.3) | three |
 | one host, 8 layers, 11 x 1 | 11.07 (10.5 to 11.3) | 11.23 (10.8 to 11.3) | three |
 | the same in int8 | 7.91 (7.8 to 8.6) | **8.86** (8.85 to 9.2) | three |
 
 The machines are virtual, with 4 cores that have AVX2, and their network runs through tunnels. `benchmarks/on_machines.py` ran the jobs, and `where_time_goes.py` made the tables.
-The same build's epochs differ by a fifth from one quarter of an hour to the next, so single runs show only large differences. The rows of one host are from an early build, on a quiet host.
+The same build's epochs differ by a fifth, and at times twofold, from one quarter of an hour to the next, so single runs show only large differences. The rows of one host are from an early build, on a quiet host.
 All runs of the main job have the same weights: 96d8e6bf after epoch 2, and 70934b2b after epoch 3.
 
 ## The questions for separate machines
@@ -53,6 +54,16 @@ The run without it also had the memory to give the slow machine 0.87 of a share,
 
 **Parking also led the planner astray.** With it the job fitted 10 machines, so the planner left out one that its probe had found slow. The others then had no room to relieve the one that really was. Those are the slow runs of the first table.
 A plan that both parks and leaves a machine out must now be 8% faster on paper.
+
+With that (17184c62), it chose 11 x 4 in both runs on another cluster, and sent 96 and 105 GB for the rounds' 139. But there the network slowed down all along, and hosts stole 12 to 15% of the cores:
+
+| run, in order | s an epoch | bare all-to-all before and after, MB/s | epoch over its limit |
+|---|---|---|---|
+| on arrival | 88.0 | 199, 175 | 1.89 |
+| rounds | 135.2 | 159, 128 | 1.53 |
+| on arrival | 137.4 | 107, 61 | 1.22 |
+
+The means are 1.2 times apart, which fits fewer bytes on a slow network. With such drift that proves nothing, so a fourth run was stopped before its first save.
 
 ## On 128 machines, one late link sets an exchange's end
 

@@ -74,11 +74,14 @@ def test_a_new_folder_does_not_attach_under_other_ids(lab: Lab, release: str) ->
         train.finish()
         if release == "earlier":
             end(*agents)
-            for name, agent in zip("ab", agents, strict=True):
+            for name in "ab":
                 forge_assignment(lab, name, forget_names)
-                lab.spawn(*agent.args)
         history, lost = job.run.history(), job.run.folder.rename(lab.fresh("lost"))
         shutil.copytree(lost / "credentials", job.run.folder / "credentials")
+        # Only now, as an agent reads those credentials when it starts.
+        if release == "earlier":
+            for agent in agents:
+                lab.spawn(*agent.args)
         import_with_ids(lab, "Q")
         for _ in range(2):
             assert "has another ids.txt" in lab.stratum("train", job, code=2).stderr

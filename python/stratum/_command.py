@@ -20,7 +20,7 @@ import warnings
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from types import TracebackType
-from typing import Self
+from typing import Literal, Self
 
 from stratum._wording import in_pythons_terms
 from stratum.errors import (
@@ -111,7 +111,7 @@ class Command:
         # Files, not pipes: a run prints for days, and must never wait for a reader.
         self._stdout = tempfile.TemporaryFile("w+")  # noqa: SIM115
         self._stderr = tempfile.TemporaryFile("w+", errors="replace")  # noqa: SIM115
-        self._heard_bytes = 0
+        self._heard_bytes = {"warnings": 0, "progress": 0}
         self._cleanup = contextlib.ExitStack()
         self._cleanup.enter_context(self._stdout)
         self._cleanup.enter_context(self._stderr)
@@ -180,13 +180,17 @@ class Command:
         self._stderr.seek(0)
         return self._stderr.read()
 
+    def new_lines(self, purpose: Literal["warnings", "progress"]) -> str:
+        """The whole lines that the command has printed since the last call for that purpose."""
+        file, heard = self._stderr.fileno(), self._heard_bytes[purpose]
+        said = os.pread(file, os.fstat(file).st_size - heard, heard)
+        whole_lines = said[: said.rfind(b"\n") + 1]
+        self._heard_bytes[purpose] += len(whole_lines)
+        return whole_lines.decode(errors="replace")
+
     def pass_on_warnings(self) -> None:
         """Issues those that the command has printed since the last call."""
-        file = self._stderr.fileno()
-        said = os.pread(file, os.fstat(file).st_size - self._heard_bytes, self._heard_bytes)
-        whole_lines = said[: said.rfind(b"\n") + 1]
-        self._heard_bytes += len(whole_lines)
-        for message in _WARNING_LINE.findall(whole_lines.decode(errors="replace")):
+        for message in _WARNING_LINE.findall(self.new_lines("warnings")):
             warn(in_pythons_terms(message))
 
     def output(self) -> str:

@@ -1,5 +1,6 @@
-"""Follows a training command: its progress bar, and the user's callbacks."""
+"""Follows a long command: its progress bar, and the user's callbacks."""
 
+import re
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,6 +12,24 @@ from stratum.errors import StopTraining
 from stratum.events import Epoch, Event, EventLog, Stall
 
 _POLL_SECONDS = 0.1
+# An import that ends sooner shows no steps.
+_QUIET_SECONDS = 2
+_IMPORT_STEP = re.compile(r"^ *\d+\.\d s  (.*)", re.MULTILINE)
+_LIKENESS = re.compile(r"^like .*\n", re.MULTILINE)
+
+
+def follow_import(*arguments: PathLike) -> str:
+    """Runs `stratum import`, shows the step that it is at, and returns what it has decided."""
+    line = tqdm(bar_format="{elapsed} {desc}", delay=_QUIET_SECONDS, leave=False)
+    with line, Command("import", *arguments) as command:
+        decided, ended = [], False
+        while not ended:
+            ended = command.ends_within(_POLL_SECONDS)
+            decided += _LIKENESS.findall(said := command.new_lines("progress"))
+            for step in _IMPORT_STEP.findall(said):
+                line.set_description_str(step, refresh=False)
+            line.update()
+        return "".join(decided) + command.output()
 
 
 @dataclass

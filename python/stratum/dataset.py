@@ -20,6 +20,7 @@ from stratum._command import PathLike, execute, flags, warn
 from stratum._edges import with_edge_index
 from stratum._hetero import array_of, check_unmasked
 from stratum._paths import local, located
+from stratum._progress import follow_import
 from stratum._staging import staging_folder
 from stratum.errors import BadInputError, StratumError
 
@@ -59,6 +60,16 @@ class ImportOptions(TypedDict, total=False):
     """
     disjoint_train_ratio: float
     """Learns only this share of the training pairs, and keeps their edges out of the messages."""
+    like: PathLike
+    """An older dataset, whose numbers of ids, classes, kinds and types this one keeps.
+
+    `train(from_run=...)` can then go on from a run on that dataset. With the same vertices and
+    edges their order is kept too, which saves the clustering.
+    """
+    fold: tuple[int, int]
+    """Draws the split as fold K of N, from 1. The N test sets are disjoint and cover all."""
+    split_seed: int
+    """Another seed draws other folds, or another `draw_split`."""
     keep_order: bool
     """Keeps the source's order of vertices instead of finding communities."""
     threads: int
@@ -107,11 +118,12 @@ class Dataset:
     ) -> Self:
         """Runs the import, and shows what it decided."""
         options = {**options, "directed": options.get("undirected") is False}
-        print(
-            execute("import", *sources, local(path, "path"), *flags(options)),
-            end="",
-            file=sys.stderr,
-        )
+        if isinstance(fold := options.get("fold"), list | tuple):
+            options["fold"] = "/".join(map(str, fold))
+        if isinstance(like := options.get("like"), str | os.PathLike):
+            options["like"] = located(like)
+        decided = follow_import(*sources, local(path, "path"), *flags(options))
+        print(decided, end="", file=sys.stderr)
         return cls(path)
 
     @classmethod
@@ -229,7 +241,6 @@ class Dataset:
         kind_column: str | None = None,
         unknown_ends: Literal["add", "skip"] | None = None,
         draw_split: tuple[float, float, float] | None = None,
-        split_seed: int | None = None,
         ignore_column: str | Sequence[str] = (),
         label_separator: str | None = None,
         missing_label: str | Sequence[str] = (),

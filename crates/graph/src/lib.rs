@@ -4,6 +4,7 @@
 //! every byte that it hands out. The layout on disk is described in `docs/dataset-format.md`.
 
 mod adjacency;
+mod ancestry;
 mod dataset;
 mod digests;
 mod fingerprint;
@@ -33,6 +34,7 @@ mod window;
 mod workspace;
 
 pub use adjacency::{Direction, TileEdges};
+pub use ancestry::{Ancestor, Kept};
 pub use dataset::{Dataset, Vertex};
 pub use digests::{DIGESTS_FILE, Digests, PART_DIGESTS_FILE};
 pub use fingerprint::Stamp;
@@ -47,8 +49,8 @@ pub use names::{
 pub use pairs::{Candidate, PairEnd, Pairs};
 pub use replace::dataset_file_names;
 pub use source::{
-    DrawnSplit, OpenStorage, PutAt, Quotes, Role, SimilarNames, Storage, StoredFile, TableFile, Tables,
-    TextFormat, UnknownEnds,
+    Draw, DrawnSplit, OpenStorage, Precedent, PutAt, Quotes, Role, SimilarNames, Storage, StoredFile,
+    TableFile, Tables, TextFormat, UnknownEnds,
 };
 pub use tasks::{Draft, Ended, FolderStore, Inaccessible, Outgoing, Prefix, Sharing, Store, UploadGone};
 pub use workspace::{Cancelled, Progress, remove_finished_work};

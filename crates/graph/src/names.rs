@@ -36,9 +36,11 @@ pub const CLASSES_FILE: &str = "classes.txt";
 pub const EDGE_TYPES_FILE: &str = "edge_types.txt";
 /// The [`Columns`], as JSON.
 pub const COLUMNS_FILE: &str = "columns.json";
+/// Its [`Ancestor`](crate::Ancestor)s, as JSON.
+pub const LIKE_FILE: &str = "like.json";
 
 /// All of those. A dataset may have any of them.
-pub const NAME_FILES: [&str; 8] = [
+pub const NAME_FILES: [&str; 9] = [
     IDS_FILE,
     FEATURE_COLUMNS_FILE,
     LABEL_COLUMNS_FILE,
@@ -47,6 +49,7 @@ pub const NAME_FILES: [&str; 8] = [
     CLASSES_FILE,
     EDGE_TYPES_FILE,
     COLUMNS_FILE,
+    LIKE_FILE,
 ];
 
 /// Says which of them a dataset was made with.

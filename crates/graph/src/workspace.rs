@@ -257,6 +257,13 @@ impl<'a> Workspace<'a> {
         Ok(lock(&self.created).entry(name.into()).or_insert(ScratchFile::new(file)).clone())
     }
 
+    /// Removes one of those, if it was created, so that it can be written again. It can still be read.
+    pub fn take_back(&self, name: &str) -> Result<Option<ScratchFile>> {
+        let file = lock(&self.created).remove(name);
+        file.iter().try_for_each(|_| fs::remove_file(self.output().join(name)))?;
+        Ok(file)
+    }
+
     /// Fails unless all of those hold what was written to them.
     fn check_created(&self) -> Result<()> {
         lock(&self.created).iter().try_for_each(|(name, file)| {

@@ -10,11 +10,11 @@ use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueP
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use stratum_base::{BadInput, ByteSize, bad_input, is_url, require_local, say};
 use stratum_graph::{
-    Cancelled, DrawnSplit, Ended, Meta, Options, Prefix, Progress, Quotes, Role, Sharing, SimilarNames,
-    Store, TableFile, Tables, Task, TextFormat, UnknownEnds, remove_finished_work,
+    Cancelled, Draw, DrawnSplit, Ended, Meta, Options, Precedent, Prefix, Progress, Quotes, Role, Sharing,
+    SimilarNames, Store, TableFile, Tables, Task, TextFormat, UnknownEnds, remove_finished_work,
 };
 use stratum_launcher::workers::Workers;
-use stratum_supply::Upload;
+use stratum_supply::{Need, Upload};
 
 use crate::output::print;
 use crate::signals::interruption;
@@ -24,6 +24,7 @@ const BAR_LENGTH: u64 = 1000;
 /// Turns arrays, an OGB folder or tables into a dataset.
 #[derive(clap::Args)]
 #[command(override_usage = "stratum import [OPTIONS] [SOURCE]... <DATASET>")]
+#[command(group = clap::ArgGroup::new("drawn").args(["draw_split", "fold"]))]
 pub struct Args {
     /// SOURCE is a folder of .npy files or one .npz, with edge_index, x, y and train_mask, and optionally val_mask,
     /// test_mask, edge_weight and edge_type; for link prediction, train_edge_index replaces y and the masks, and
@@ -40,6 +41,14 @@ pub struct Args {
     /// are multi-label and others are regression.
     #[arg(long)]
     task: Option<TaskName>,
+    /// Keep the numbers that this older dataset gave to ids, classes, kinds and types, so that `train --from` can go on from a run
+    /// on it. With the same vertices and edges, its order is kept too, which saves the clustering.
+    #[arg(long, value_name = "OLD_DATASET")]
+    like: Option<String>,
+    /// Draw the split of the labelled vertices or of a table's pairs as fold K of N. The N test sets are disjoint and cover
+    /// all, and one in N of the rest is for validation.
+    #[arg(long, value_name = "K/N", value_parser = fold, conflicts_with = "split")]
+    fold: Option<Draw>,
     /// Keep the source's order of vertices instead of finding communities.
     #[arg(long)]
     keep_order: bool,
@@ -115,7 +124,7 @@ struct Columns {
     #[arg(long, requires = "edges", value_name = "TRAIN,VAL,TEST", value_parser = shares)]
     draw_split: Option<[f64; 3]>,
     /// Another seed draws another split [default: 0]
-    #[arg(long, requires = "draw_split")]
+    #[arg(long, requires = "drawn")]
     split_seed: Option<u64>,
     /// A column to leave out. Repeat it for several.
     #[arg(long, requires = "edges")]
@@ -182,6 +191,13 @@ fn shares(text: &str) -> Result<[f64; 3], &'static str> {
         .ok_or("give three shares that add up to 1 at most, such as 0.8,0.1,0.1")
 }
 
+fn fold(text: &str) -> Result<Draw, &'static str> {
+    match text.split_once('/').and_then(|(number, count)| number.parse().ok().zip(count.parse().ok())) {
+        Some((number @ 1.., count @ 2..)) if number <= count => Ok(Draw::Fold { number, count }),
+        _ => Err("give a fold's number from 1 and how many folds there are, at least two, such as 2/5"),
+    }
+}
+
 fn character(text: &str) -> Result<u8, &'static str> {
     match text.as_bytes() {
         br"\t" => Ok(b'\t'),
@@ -191,7 +207,7 @@ fn character(text: &str) -> Result<u8, &'static str> {
 }
 
 impl Columns {
-    fn into_tables(self, vertices: &[OsString]) -> Option<Tables> {
+    fn into_tables(self, vertices: &[OsString], drawn_split: Option<DrawnSplit>) -> Option<Tables> {
         (!self.edges.is_empty()).then(|| Tables {
             vertices: named(vertices),
             id_column: self.id_column,
@@ -211,9 +227,7 @@ impl Columns {
             missing_labels: self.missing_label,
             class_names: self.class_name,
             unknown_ends: self.unknown_ends,
-            drawn_split: self
-                .draw_split
-                .map(|shares| DrawnSplit { shares, seed: self.split_seed.unwrap_or(0) }),
+            drawn_split,
             open_storage: Some(stratum_supply::open_tables),
             similar_names: self.similar_names,
             format: TextFormat {
@@ -321,7 +335,12 @@ pub fn run(args: Args) -> Result<()> {
         TaskName::Regression => Task::Regression,
     });
     let (disjoint_train_ratio, directed) = (args.disjoint_train_ratio, args.directed);
-    let Args { places, normalize_features, keep_order, undirected, split, limits, columns, .. } = args;
+    let Args {
+        places, normalize_features, keep_order, undirected, split, like, fold, limits, columns, ..
+    } = args;
+    let seed = columns.split_seed.unwrap_or(0);
+    let drawn = fold.or(columns.draw_split.map(Draw::Shares)).map(|draw| DrawnSplit { draw, seed });
+    let old = like.as_ref().map(|it| stratum_supply::open(it, Need::Structure)).transpose()?;
     let (dataset, source) = places.split_last().expect("clap requires one");
     make_dataset(dataset.as_ref(), &limits, |dataset, options| {
         let options = Options {
@@ -332,9 +351,14 @@ pub fn run(args: Args) -> Result<()> {
             disjoint_train_ratio,
             ogb_split: split.as_deref(),
             task,
+            like: old
+                .as_ref()
+                .zip(like.as_deref())
+                .map(|(dataset, location)| Precedent { dataset, location }),
+            fold: drawn.filter(|_| columns.edges.is_empty()),
             ..options
         };
-        match (columns.into_tables(source), source) {
+        match (columns.into_tables(source, drawn), source) {
             (Some(tables), _) => stratum_graph::import_tables(&tables, dataset, &options),
             (None, [source]) => {
                 require_local(source.as_ref()).map_err(|why| BadInput(format!("`source` {why}")))?;

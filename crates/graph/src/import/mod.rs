@@ -26,7 +26,7 @@ pub use labels::Task;
 pub use stamp::source_changed;
 pub(crate) use stamp::{SourceState, version_of};
 
-use crate::source::{Source, Tables};
+use crate::source::{DrawnSplit, Precedent, SimilarNames, Source, Tables};
 use crate::workspace::{SourceStamp, Workspace};
 use crate::{Labels, Meta, Prefix, Preparation, Progress, Sharing, Store, Uneven, Vertex, order};
 
@@ -50,6 +50,10 @@ pub struct Options<'a> {
     pub ogb_split: Option<&'a str>,
     /// What the labels mean; by default their type and values decide.
     pub task: Option<Task>,
+    /// Gives vertices, classes, kinds and types the numbers that they have there.
+    pub like: Option<Precedent<'a>>,
+    /// Draws the masks of arrays anew. Tables have their own [`Tables::drawn_split`].
+    pub fold: Option<DrawnSplit>,
     /// The most threads to use; by default one for each core.
     pub threads: Option<usize>,
     /// The memory to which threads and buffers are sized, unless the process has a lower limit.
@@ -83,6 +87,8 @@ impl Default for Options<'_> {
             disjoint_train_ratio: None,
             ogb_split: None,
             task: None,
+            like: None,
+            fold: None,
             threads: None,
             memory_bytes,
             is_memory_a_cap: false,
@@ -114,13 +120,15 @@ impl Options<'_> {
 /// folder. A dataset that is already there is replaced once the new one is whole.
 pub fn import(source: &Path, destination: &Path, options: &Options) -> Result<Meta> {
     import_with(destination, options, &|| SourceState::of_arrays(source), |workspace| {
-        Source::open(workspace, source)
+        Source::open(workspace, source)?.folded(workspace)?.numbered(workspace, Some(SimilarNames::Keep))
     })
 }
 
 /// Like [`import`], from tables. The dataset keeps the vertices' ids in `ids.txt`.
 pub fn import_tables(tables: &Tables, destination: &Path, options: &Options) -> Result<Meta> {
-    import_with(destination, options, &|| tables.stamp(), |workspace| tables.open(workspace))
+    import_with(destination, options, &|| tables.stamp(), |workspace| {
+        tables.open(workspace)?.numbered(workspace, tables.similar_names)
+    })
 }
 
 /// Makes a dataset from the source that `open` returns.
@@ -130,6 +138,7 @@ pub(crate) fn import_with(
     stamp: &SourceStamp,
     open: impl Fn(&mut Workspace) -> Result<Source> + Sync,
 ) -> Result<Meta> {
+    options.like.iter().try_for_each(|old| old.check_is_not(destination))?;
     Workspace::build(destination, options, stamp, |workspace| {
         open(workspace).and_then(|it| convert(workspace, it, None))
     })
@@ -186,12 +195,12 @@ pub(crate) fn convert(
         edges: census.edges,
         features: if source.featureless { 0 } else { source.x.width() as usize },
         feature_window,
-        labels,
+        labels: source.numbering.labels(labels),
         tile_rows: Meta::tile_rows_for(source.vertices()),
         symmetric: census.symmetric && source.edge_attr.is_none(),
         edge_features: source.edge_features(),
         weighted: source.edge_weight.is_some(),
-        edge_types: census.edge_types,
+        edge_types: census.edge_types.max(source.numbering.edge_types),
         train,
         val,
         test,
@@ -210,7 +219,10 @@ pub(crate) fn convert(
     let order = match order {
         Some(given) => given,
         None if workspace.options.keep_order => (0..meta.vertices as u32).into_par_iter().collect(),
-        None => order::by_communities(workspace, &census, &neighbours, meta.tile_rows as u32)?,
+        None => match source.kept_order(workspace, meta.edges)? {
+            Some(kept) => kept,
+            None => order::by_communities(workspace, &census, &neighbours, meta.tile_rows as u32)?,
+        },
     };
     neighbours.discard(workspace);
     // This takes the memory that ordering has given back.

@@ -55,7 +55,8 @@ impl PairCensus {
             bad_input!("--disjoint-train-ratio needs a train_edge_index, and a share above 0 and up to 1");
         }
         let Some(training) = &source.pairs[0] else { return Ok(None) };
-        let (candidates, sizes) = read_kinds(workspace, source)?;
+        let (mut candidates, sizes) = read_kinds(workspace, source)?;
+        source.numbering.rank(&mut candidates);
         let (mut degrees, mut kinds) = (vec![0u32; candidates.len()], vec![0; sizes.len()]);
         let (mut counts, mut types) = ([0; 3], [(); 3].map(|()| BTreeSet::new()));
         let mut learned = BTreeSet::new();
@@ -82,7 +83,7 @@ impl PairCensus {
         }
         check_types(workspace, source.is_drawn, &types, &learned)?;
         let types = training.types.as_ref().and(types.iter().flatten().max()).map_or(0, |last| last + 1);
-        Ok(Some(Self { candidates, degrees, counts, types, kinds }))
+        Ok(Some(Self { candidates, degrees, counts, types: types.max(source.numbering.pair_types), kinds }))
     }
 
     /// Adds the pairs that are learned to those whose edges are [`hidden`](Source::hidden).

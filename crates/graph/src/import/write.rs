@@ -227,7 +227,8 @@ impl Writer<'_> {
             (Table::Vertices, _) => self.compute(table, "writing vertices", |row| {
                 let (id, [ins, outs, loops]) = (self.order[row], self.counts[row]);
                 let kind = self.kinds.get(id as usize).copied().unwrap_or(0);
-                [id, ins, outs, loops, u32::from_le_bytes([self.splits[id as usize], kind, 0, 0])]
+                let flags = u32::from_le_bytes([self.splits[id as usize], kind, 0, 0]);
+                [source.numbering.of_vertex(id), ins, outs, loops, flags]
             }),
             (Table::Labels, Some(pairs)) => self.compute(table, "writing labels", |row| {
                 cast::<_, [u32; 2]>(pairs.candidates[self.order[row] as usize])

@@ -31,7 +31,7 @@ const TOTALS: [&str; 5] = ["total", "totals", "grand total", "sum", "average"];
 pub(super) struct Ids {
     map: IdMap,
     count: u32,
-    /// A worker has none, as only the leader's becomes part of the dataset.
+    /// A worker has none unless it must match them with an older dataset's, as only the leader's becomes part of the dataset.
     file: Option<BufWriter<ScratchFile>>,
     kinds: Vec<Kind>,
     /// The kind of each vertex that is in no table.
@@ -99,7 +99,8 @@ impl Spellings {
 
 impl Ids {
     pub fn new(workspace: &Workspace, are_hashed: bool) -> Result<Self> {
-        let file = (workspace.options.sharing != Sharing::Worker).then(|| workspace.create(IDS_FILE));
+        let is_listed = workspace.options.sharing != Sharing::Worker || workspace.options.like.is_some();
+        let file = is_listed.then(|| workspace.create(IDS_FILE));
         Ok(Self {
             map: IdMap::new(),
             count: 0,

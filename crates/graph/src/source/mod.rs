@@ -13,6 +13,7 @@ mod id_map;
 mod ids;
 mod label_rows;
 mod labels;
+mod like;
 mod links;
 mod lists;
 mod names;
@@ -49,12 +50,14 @@ use stratum_base::{bad_input, warn};
 
 pub(crate) use array::{Array, ArrayWriter};
 pub(crate) use faults::unopened;
+use like::Numbering;
+pub use like::Precedent;
 pub use names::SimilarNames;
 use pairs::PAIR_LABELS;
 pub(crate) use pairs::{PAIR_ARRAYS, PairList};
 pub use parts::{OpenStorage, PutAt, Storage, StoredFile};
 pub use quotes::Quotes;
-pub use split::DrawnSplit;
+pub use split::{Draw, DrawnSplit};
 pub use tables::{TableFile, Tables, UnknownEnds};
 pub use text::{Role, TextFormat};
 
@@ -89,6 +92,7 @@ pub(crate) struct Source {
     /// Whether `y` is float only because its file does not tell integers from floats.
     pub untyped_labels: bool,
     pub reverses: Reverses,
+    pub numbering: Numbering,
 }
 
 /// The edges that are added to those of a source.
@@ -142,6 +146,7 @@ impl Source {
             masks,
             untyped_labels: false,
             reverses: Reverses::None,
+            numbering: Numbering::default(),
         }
     }
 

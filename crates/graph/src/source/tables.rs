@@ -164,16 +164,13 @@ impl Tables {
     /// Where a table of labelled vertices or of pairs has their split, unless that is drawn.
     pub(super) fn split_column_of(&self, table: &Table) -> Result<Option<usize>> {
         let name = &self.split_column;
-        if self.drawn_split.is_none() {
+        let Some(flag) = self.drawn_split.map(|it| it.flag()) else {
             let advise =
                 |error| BadInput(format!("{error}. If it has no split, add --draw-split 0.8,0.1,0.1"));
             return Ok(Some(table.column(name, "--split-column").map_err(advise)?));
-        }
+        };
         if table.has(name) && !self.ignored_columns.contains(name) {
-            bad_input!(
-                "{} has a split; drop --draw-split, or add --ignore-column {name}",
-                table.path.display()
-            );
+            bad_input!("{} has a split; drop {flag}, or add --ignore-column {name}", table.path.display());
         }
         Ok(None)
     }

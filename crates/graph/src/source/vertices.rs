@@ -200,10 +200,10 @@ impl<'a> Vertices<'a> {
             kinds.extend(&[kind_names.code_type(Cell::Text(kind))?])?;
         }
         blocks.extend(Some(ids.unlisted().len() as u64).filter(|&it| it > 0).map(Block::blank));
-        if tables.drawn_split.is_some() && !has_labels && tables.pairs.is_empty() {
-            bad_input!(
-                "--draw-split has nothing to split; name the labels with --label-column, or add --pairs"
-            );
+        if let Some(flag) =
+            tables.drawn_split.map(|it| it.flag()).filter(|_| !has_labels && tables.pairs.is_empty())
+        {
+            bad_input!("{flag} has nothing to split; name the labels with --label-column, or add --pairs");
         }
         kind_names.finish()?;
         columns.x = blocks.iter().flat_map(|block| block.spans.clone()).collect();

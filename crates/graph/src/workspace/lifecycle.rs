@@ -218,6 +218,8 @@ fn identity(options: &Options, source: &SourceState) -> Result<String> {
         disjoint_train_ratio,
         ogb_split,
         task,
+        like,
+        fold,
         memory_bytes,
         is_memory_a_cap,
         scratch,
@@ -230,8 +232,18 @@ fn identity(options: &Options, source: &SourceState) -> Result<String> {
         seal: _,
     } = *options;
     let alone = (sharing == Sharing::Alone).then_some(scratch);
-    let meaning =
-        (normalize_features, keep_order, undirected, directed, disjoint_train_ratio, ogb_split, task);
+    let like = like.map(|it| it.identity()).transpose()?;
+    let meaning = (
+        normalize_features,
+        keep_order,
+        undirected,
+        directed,
+        disjoint_train_ratio,
+        ogb_split,
+        task,
+        like,
+        fold,
+    );
     let build = names::digest(&File::open("/proc/self/exe")?)?;
     // Without a cap, memory differs from host to host and from one start to the next. The plan says how tasks are cut.
     let all = format!("{:?}", (build, source, meaning, is_memory_a_cap.then_some(memory_bytes), alone));

@@ -35,6 +35,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [links](links.md): the loss and gradient of link prediction.
 - [embeddings](embeddings.md): splitting a table of learned embeddings with the graph.
 - [muon](muon.md): the Muon optimizer, orthogonalised in float32.
+- [soap](soap.md): the SOAP optimizer, with eigenvectors that have one possible result.
 - [programs](programs.md): compiling a stage, so that its memory can be counted.
 - [int8](int8.md): training in 8 bits, with the same bits on every plan.
 - [int16](int16.md): 16-bit rows, a precision for each layer, and two ideas for a leaner int8.

@@ -303,9 +303,13 @@ def test_an_unusual_job_gives_the_references_bits_at_the_tightest_cap(lab, seed,
     assert resident + 2 * links * (plan["stages"] == 1) <= plan["peak_node_bytes"]
 
 
-def test_muons_buffers_fit_the_tightest_cap(lab):
-    model = {"kind": "gcn", "num_layers": 1, "hidden_channels": 2000}
-    optimizer = {"kind": "muon", "ns_steps": 1}
+@pytest.mark.parametrize(
+    ("optimizer", "width"),
+    [({"kind": "muon", "ns_steps": 1}, 2000), ({"kind": "soap"}, 900)],
+    ids=["muon", "soap"],
+)
+def test_an_optimizers_buffers_fit_the_tightest_cap(lab, optimizer, width):
+    model = {"kind": "gcn", "num_layers": 1, "hidden_channels": width}
     job = lab.job(lab.dataset(graphs.messy()), model=model, optimizer=optimizer, **grid(2, 1))
     plan = tighten(lab, job.update(training={"epochs": 2}))
     assert train_watched(lab, job, False)["address_space_bytes"] <= plan["peak_node_bytes"]

@@ -133,8 +133,9 @@ def test_staleness_and_batches(lab, staleness, batches, partitions, stages, stas
     assert_same_bits(lab, lab.job(lab.dataset(graphs.messy()), training=training, **tables))
 
 
-def test_muon_resumes_on_another_grid_and_processor(lab):
-    tables = {"model": {"kind": "sage", "hidden_channels": 150}, "optimizer": {"kind": "muon"}}
+@pytest.mark.parametrize(("kind", "width"), [("muon", 150), ("soap", 70)])
+def test_matrix_optimizers_resume_on_another_grid_and_processor(lab, kind, width):
+    tables = {"model": {"kind": "sage", "hidden_channels": width}, "optimizer": {"kind": kind}}
     job = lab.job(lab.dataset(graphs.messy()), **tables)
     for epochs, isa, shape in [(2, "best", (3, 2)), (4, "avx2", (1, 4)), (6, "portable", (2, 1))]:
         job.update(training={"epochs": epochs, "staleness": 1}, **grid(*shape, HUBS))

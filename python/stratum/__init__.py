@@ -22,7 +22,7 @@ from stratum.errors import (
 from stratum.events import Epoch, Stall
 from stratum.job import Job, Plan, Training
 from stratum.models import GCN, GCNII, SAGE
-from stratum.optim import SGD, Adam, AdamW, CosineAnnealingLR, ExponentialLR, Muon, StepLR
+from stratum.optim import SGD, SOAP, Adam, AdamW, CosineAnnealingLR, ExponentialLR, Muon, StepLR
 from stratum.parts import Parts
 from stratum.run import Link, Predictions, Run
 
@@ -31,6 +31,7 @@ __all__ = [
     "GCNII",
     "SAGE",
     "SGD",
+    "SOAP",
     "Adam",
     "AdamW",
     "BadInputError",

@@ -94,3 +94,20 @@ class Muon(Optimizer):
     ns_steps: int = 5
     adjust_lr_fn: Literal["original", "match_rms_adamw"] | None = None
     adamw: Mapping[str, Any] | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class SOAP(Optimizer):
+    """Adam in the eigenvectors of each matrix's gradient (Vyas et al., 2024); AdamW for all else.
+
+    The gradient's covariances decay by `shampoo_beta`. After the first ten steps, the eigenvectors
+    are refreshed once in `precondition_frequency`. A side that is longer than `max_precond_dim` has
+    none. Weight decay is decoupled, as in AdamW, and there is none unless it is given.
+    """
+
+    kind: str = field(default="soap", init=False, repr=False)
+    betas: tuple[float, float] = (0.9, 0.99)
+    eps: float = 1e-8
+    shampoo_beta: float = 0.95
+    precondition_frequency: int = 1
+    max_precond_dim: int = 1024

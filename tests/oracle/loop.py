@@ -15,6 +15,7 @@ from torch_geometric.utils import add_remaining_self_loops
 import stratum
 from graphs import Graph
 from oracle import draws
+from oracle.soap import Soap
 from stratum.tracing.module import state_of
 
 Weights = dict[str, np.ndarray]
@@ -139,6 +140,8 @@ def _muon_and_adamw(module, spec: stratum.Muon) -> list[torch.optim.Optimizer]:
 def _optimizers(module, spec) -> list[torch.optim.Optimizer]:
     if isinstance(spec, stratum.Muon):
         return _muon_and_adamw(module, spec)
+    if isinstance(spec, stratum.SOAP):
+        return [Soap(module.parameters(), spec)]
     own = ("lr", "momentum", "dampening", "nesterov", "betas", "eps", "amsgrad")
     options = {name: value for name, value in dataclasses.asdict(spec).items() if name in own}
     groups = []

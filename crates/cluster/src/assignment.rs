@@ -310,6 +310,7 @@ impl Subject {
             "predict_weights": optimizer.predict_weights,
             "adamw.params": optimizer.adamw.iter().flat_map(|it| &it.params).collect::<BTreeSet<_>>(),
             "moments (by momentum and amsgrad)": Optimizer::moments(optimizer),
+            "max_precond_dim": (optimizer.kind == OptimizerKind::Soap).then(|| optimizer.max_precond_dim()),
             // Either gives RMSprop both of their moments.
             "momentum (whether any)": is_rmsprop && optimizer.each_group().any(|it| it.momentum != 0.0),
             "centered": is_rmsprop && optimizer.each_group().any(|it| it.centered == Some(true)),

@@ -109,6 +109,8 @@ pub enum OptimizerKind {
     RmsProp,
     /// `torch.optim.Adagrad`.
     Adagrad,
+    /// SOAP (Vyas et al., 2024) for matrices, and AdamW for all else. torch has none.
+    Soap,
 }
 
 /// How Muon scales the learning rate to a matrix's shape.
@@ -247,6 +249,15 @@ pub struct OptimizerSpec {
     pub ns_steps: u32,
     /// How Muon's rate follows a matrix's shape.
     pub adjust_lr_fn: AdjustLr,
+    /// SOAP's decay rate for the gradient's covariances. Left out: 0.95.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shampoo_beta: Option<f64>,
+    /// After its first ten steps, SOAP refreshes its bases once in so many. Left out: 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub precondition_frequency: Option<u64>,
+    /// SOAP keeps no basis for a side of a matrix that is longer than this. Left out: 1024.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_precond_dim: Option<usize>,
     /// With Muon, the settings of the parameters that AdamW steps. If it names any, all other matrices are hidden.
     pub adamw: Option<ParamGroup>,
     /// Scales the gradient down to this norm, like `clip_grad_norm_`.
@@ -276,6 +287,28 @@ impl OptimizerSpec {
             self.nesterov |= !is_written("nesterov");
             self.eps = if is_written("eps") { self.eps } else { 1e-7 };
         }
+        if self.kind == OptimizerKind::Soap {
+            self.betas = if is_written("betas") { self.betas } else { (0.9, 0.99) };
+            // A job that spells these out is then the same job.
+            self.shampoo_beta = Some(self.shampoo_beta());
+            self.precondition_frequency = Some(self.precondition_frequency());
+            self.max_precond_dim = Some(self.max_precond_dim());
+        }
+    }
+
+    /// As given, or the default.
+    pub fn shampoo_beta(&self) -> f64 {
+        self.shampoo_beta.unwrap_or(0.95)
+    }
+
+    /// As given, or the default.
+    pub fn precondition_frequency(&self) -> u64 {
+        self.precondition_frequency.unwrap_or(1)
+    }
+
+    /// As given, or the default.
+    pub fn max_precond_dim(&self) -> usize {
+        self.max_precond_dim.unwrap_or(1024)
     }
 
     /// With Muon, the AdamW beside it. That shares its `lr`, `weight_decay` and `betas` unless it has its own.
@@ -344,6 +377,9 @@ impl Default for OptimizerSpec {
             ns_coefficients: [3.4445, -4.7750, 2.0315],
             ns_steps: 5,
             adjust_lr_fn: AdjustLr::Original,
+            shampoo_beta: None,
+            precondition_frequency: None,
+            max_precond_dim: None,
             adamw: None,
             clip_grad_norm: None,
             schedule: None,

@@ -116,6 +116,9 @@ impl Job {
             "optimizer.initial_accumulator_value",
             optimizer.initial_accumulator_value.unwrap_or(0.0),
         )?;
+        below_one("optimizer.shampoo_beta", optimizer.shampoo_beta())?;
+        at_least_one("optimizer.precondition_frequency", optimizer.precondition_frequency)?;
+        within("optimizer.max_precond_dim", optimizer.max_precond_dim() as u64, 2, 1 << 16)?;
         below_one("optimizer.betas", optimizer.betas.0)?;
         below_one("optimizer.betas", optimizer.betas.1)?;
         require(
@@ -144,8 +147,9 @@ impl Job {
         ] {
             require(is_muon || is_default, key, "is only for kind = \"muon\"")?;
         }
-        let [is_rmsprop, is_adagrad] =
-            [OptimizerKind::RmsProp, OptimizerKind::Adagrad].map(|it| optimizer.kind == it);
+        let [is_rmsprop, is_adagrad, is_soap] =
+            [OptimizerKind::RmsProp, OptimizerKind::Adagrad, OptimizerKind::Soap]
+                .map(|it| optimizer.kind == it);
         for (key, suits, kind) in [
             ("optimizer.alpha", is_rmsprop || optimizer.alpha.is_none(), "rmsprop"),
             ("optimizer.centered", is_rmsprop || optimizer.centered.is_none(), "rmsprop"),
@@ -155,6 +159,13 @@ impl Job {
                 is_adagrad || optimizer.initial_accumulator_value.is_none(),
                 "adagrad",
             ),
+            ("optimizer.shampoo_beta", is_soap || optimizer.shampoo_beta.is_none(), "soap"),
+            (
+                "optimizer.precondition_frequency",
+                is_soap || optimizer.precondition_frequency.is_none(),
+                "soap",
+            ),
+            ("optimizer.max_precond_dim", is_soap || optimizer.max_precond_dim.is_none(), "soap"),
         ] {
             require(suits, key, format!("is only for kind = \"{kind}\""))?;
         }

@@ -80,7 +80,7 @@ fn a_missing_key_is_named() {
 #[test]
 fn a_wrong_value_gets_the_right_ones() {
     assert_snapshot!(complaint("[optimizer]\nkind = \"lion\""), @r#"
-    job.toml, line 5: "lion" is not known; choose from sgd, adam, adamw, muon, radam, rmsprop, adagrad
+    job.toml, line 5: "lion" is not known; choose from sgd, adam, adamw, muon, radam, rmsprop, adagrad, soap
         kind = "lion"
     "#);
     assert_snapshot!(complaint("num_layers = -3"), @r#"

@@ -18,6 +18,7 @@ mod lanes;
 mod lookahead;
 pub mod maximum;
 pub mod neighbours;
+pub mod orthogonal;
 pub mod packing;
 mod pages;
 pub mod quantized;

@@ -26,6 +26,7 @@ pub mod rounding;
 pub mod rows;
 mod scores;
 pub mod shard;
+mod soap;
 mod softmax;
 mod state;
 mod tables;

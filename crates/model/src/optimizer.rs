@@ -1,4 +1,4 @@
-//! `torch.optim`'s update rules, in float32.
+//! `torch.optim`'s update rules and SOAP, in float32.
 
 use std::ops::Range;
 
@@ -10,6 +10,7 @@ use stratum_kernels::checksum::spoiled_unless_equal;
 use crate::graph::{Model, Parameter, Role};
 use crate::muon;
 use crate::ops::Param;
+use crate::soap;
 use crate::twice::digest;
 use crate::weights::Weights;
 
@@ -22,6 +23,9 @@ pub struct Optimizer {
     rules: Vec<Rule>,
     batches_per_epoch: u64,
 }
+
+/// With SOAP's preconditioners, which are the last.
+pub(crate) const MOST_MOMENTS: usize = 3;
 
 /// A deeper model's norms would swell every epoch's record.
 const MOST_LOGGED_LAYERS: usize = 256;
@@ -40,6 +44,7 @@ pub struct StepLog {
 enum Rule {
     Descend { group: usize, decay: f64 },
     Orthogonalize { group: usize, decay: f64, shape: [usize; 2] },
+    Precondition { group: usize, decay: f64, matrix: soap::Matrix },
     Track { keep: f32 },
     Stay,
 }
@@ -97,11 +102,14 @@ impl Optimizer {
                 Role::Frozen => Rule::Stay,
             })
         };
-        Ok(Self {
-            rules: model.parameters.iter().zip(takes_muon).map(rule).collect::<Result<_>>()?,
-            groups,
-            batches_per_epoch,
-        })
+        let mut rules: Vec<Rule> =
+            model.parameters.iter().zip(takes_muon).map(rule).collect::<Result<_>>()?;
+        for (param, matrix) in soap::matrices(spec, model, 0..model.layers()) {
+            if let Rule::Descend { group, decay } = rules[param.0] {
+                rules[param.0] = Rule::Precondition { group, decay, matrix };
+            }
+        }
+        Ok(Self { rules, groups, batches_per_epoch })
     }
 
     /// How many running averages the rule keeps for each entry. The planner asks often, so no schedule is copied for it.
@@ -114,6 +122,7 @@ impl Optimizer {
         match spec.kind {
             OptimizerKind::Sgd => usize::from(any(&moves)),
             OptimizerKind::Adagrad => 1,
+            OptimizerKind::Soap => 2,
             OptimizerKind::RmsProp => {
                 1 + 2 * usize::from(any(&|it| moves(it) || it.centered.or(spec.centered) == Some(true)))
             }
@@ -125,12 +134,18 @@ impl Optimizer {
         }
     }
 
-    /// How many of those every checkpoint has. The others may be missing, and then begin at zero, since an earlier
+    /// The words that the rule keeps besides, for each of some parameters in `layers`. A state has them as one more moment.
+    pub fn preconditioners(spec: &OptimizerSpec, model: &Model, layers: Range<usize>) -> Vec<(Param, usize)> {
+        soap::matrices(spec, model, layers).map(|(param, it)| (param, it.preconditioner_words())).collect()
+    }
+
+    /// How many moments every checkpoint has. The others may be missing, and then begin at zero, since an earlier
     /// release stored no velocity if only a schedule had any momentum.
     pub(crate) fn required_moments(spec: &OptimizerSpec) -> usize {
         match spec.kind {
             OptimizerKind::Sgd => 0,
             OptimizerKind::RmsProp => 1,
+            OptimizerKind::Soap => MOST_MOMENTS,
             _ => Self::moments(spec),
         }
     }
@@ -156,16 +171,19 @@ impl Optimizer {
         chosen.map(|(parameter, _)| parameter.as_matrix()).collect()
     }
 
-    /// The bytes of each buffer that a step of `layers` holds for a moment, at its worst.
+    /// The bytes of each buffer that a step of `layers` holds for a moment, at its worst, on each thread that takes part.
     pub fn buffer_bytes(spec: &OptimizerSpec, model: &Model, layers: Range<usize>) -> Vec<u64> {
-        let each = Self::muon_shapes(spec, model, layers).into_iter().map(muon::buffer_words);
+        let each = Self::muon_shapes(spec, model, layers.clone()).into_iter().map(muon::buffer_words);
         let worst = each.max_by_key(|words| words.iter().sum::<usize>());
-        worst.into_iter().flatten().map(|words| 4 * words as u64).collect()
+        let soap = soap::matrices(spec, model, layers).map(|(_, it)| it.buffer_words()).max();
+        worst.into_iter().flatten().chain(soap).map(|words| 4 * words as u64).collect()
     }
 
     /// The floating-point operations in the matrix products of a step of `layers`.
     pub fn product_flops(spec: &OptimizerSpec, model: &Model, layers: Range<usize>) -> f64 {
-        Self::muon_shapes(spec, model, layers).into_iter().map(|shape| 2.0 * muon::flops(spec, shape)).sum()
+        let soap = soap::matrices(spec, model, layers.clone()).map(|(_, it)| it.flops(spec));
+        let muon = Self::muon_shapes(spec, model, layers).into_iter().map(|it| 2.0 * muon::flops(spec, it));
+        muon.chain(soap).sum()
     }
 
     /// The epoch, from 1, that a batch belongs to.
@@ -216,31 +234,33 @@ impl Optimizer {
 
     /// Applies `batch`'s step to one parameter. `gradient` is scaled by `clip` first.
     ///
-    /// Returns what it added to the checksums of `weights` and `moments`.
+    /// Returns what it added to the checksums of `weights` and `moments`. The `buffer` serves the next parameter too.
     pub(crate) fn update(
         &self,
         batch: u64,
         param: Param,
-        weights: &mut [f32],
-        moments: &mut [Weights],
+        (weights, mut moments): (&mut [f32], [&mut [f32]; MOST_MOMENTS]),
         gradient: &[f32],
         clip: f32,
+        buffer: &mut Vec<f32>,
     ) -> u32 {
         let (spec, decay) = match self.rules[param.0] {
-            Rule::Descend { group, decay } | Rule::Orthogonalize { group, decay, .. } => {
-                (&self.groups[group], decay)
-            }
+            Rule::Descend { group, decay }
+            | Rule::Orthogonalize { group, decay, .. }
+            | Rule::Precondition { group, decay, .. } => (&self.groups[group], decay),
             Rule::Track { keep } => return apply([weights], gradient, |[w], more| [keep * w + more]),
             Rule::Stay => return 0,
         };
         let rate = Self::rate(spec, batch / self.batches_per_epoch);
         let (shrink, coupled) = match spec.kind {
-            OptimizerKind::AdamW | OptimizerKind::Muon => ((1.0 - rate * decay) as f32, 0.0),
+            OptimizerKind::AdamW | OptimizerKind::Muon | OptimizerKind::Soap => {
+                ((1.0 - rate * decay) as f32, 0.0)
+            }
             _ => (1.0, decay as f32),
         };
         let slope = |g: f32, w: f32| g * clip + coupled * w;
         if let Rule::Orthogonalize { shape, .. } = self.rules[param.0] {
-            let (velocity, momentum) = (&mut moments[0][param], spec.momentum as f32);
+            let (velocity, momentum) = (&mut *moments[0], spec.momentum as f32);
             let share = (1.0 - spec.momentum) as f32;
             let added = apply([&mut *velocity], gradient, |[v], g| [v + share * (g * clip - v)]);
             let ahead =
@@ -265,25 +285,26 @@ impl Optimizer {
         let is_paused = scheduled.unwrap_or(spec.momentum) == 0.0 && has_momentum(spec);
         let alpha = spec.alpha.unwrap_or(0.99);
         let smoothed = |old: f32, new: f32| alpha as f32 * old + (1.0 - alpha) as f32 * new;
-        match &mut moments[..Self::moments(spec)] {
+        let (moments, preconditioner) = moments.split_at_mut(Self::moments(spec));
+        match moments {
             [squares] if spec.kind == OptimizerKind::Adagrad => {
                 let size = (rate / (1.0 + batch as f64 * spec.lr_decay.unwrap_or(0.0))) as f32;
                 let first = spec.initial_accumulator_value.unwrap_or(0.0) as f32;
-                apply([weights, &mut squares[param]], gradient, |[w, sum], g| {
+                apply([weights, squares], gradient, |[w, sum], g| {
                     let g = slope(g, w);
                     let sum = g * g + if batch == 0 { first } else { sum };
                     [w - size * (g / (sum.sqrt() + eps)), sum]
                 })
             }
             [square] if spec.kind == OptimizerKind::RmsProp => {
-                apply([weights, &mut square[param]], gradient, |[w, square], g| {
+                apply([weights, square], gradient, |[w, square], g| {
                     let g = slope(g, w);
                     let square = smoothed(square, g * g);
                     [w - rate as f32 * (g / (square.sqrt() + eps)), square]
                 })
             }
             [square, mean, velocity] if spec.kind == OptimizerKind::RmsProp => {
-                let tensors = [weights, &mut square[param], &mut mean[param], &mut velocity[param]];
+                let tensors = [weights, square, mean, velocity];
                 apply(tensors, gradient, |[w, square, mean, v], g| {
                     let g = slope(g, w);
                     let square = smoothed(square, g * g);
@@ -297,7 +318,7 @@ impl Optimizer {
             [velocity] => {
                 let is_first = batch == epochs_without_momentum(spec) * self.batches_per_epoch;
                 let share = (1.0 - spec.dampening) as f32;
-                apply([weights, &mut velocity[param]], gradient, |[w, v], g| {
+                apply([weights, velocity], gradient, |[w, v], g| {
                     let g = slope(g, w);
                     let v = if is_first { g } else { momentum * v + share * g };
                     [w - rate as f32 * if spec.nesterov { g + momentum * v } else { v }, v]
@@ -307,13 +328,22 @@ impl Optimizer {
                 let (beta1, beta2) = (scheduled.unwrap_or(spec.betas.0), spec.betas.1);
                 let correction = |beta| 1.0 - libm::pow(beta, (batch + 1) as f64);
                 let (size, root) = ((rate / correction(beta1)) as f32, correction(beta2).sqrt() as f32);
-                let moved = |[w, m, v]: [f32; 3], g| {
-                    let g = slope(g, w);
+                let averaged = |[m, v]: [f32; 2], g: f32| {
                     [m + (1.0 - beta1) as f32 * (g - m), beta2 as f32 * v + (1.0 - beta2) as f32 * g * g]
                 };
-                let stepped =
-                    |w: f32, m: f32, v: f32| w * shrink - size * (m / (v.sqrt() / root + spec.eps as f32));
-                let (mean, square) = (&mut mean[param], &mut square[param]);
+                let moved = |[w, m, v]: [f32; 3], g| averaged([m, v], slope(g, w));
+                let fall = |m: f32, v: f32| size * (m / (v.sqrt() / root + eps));
+                let stepped = |w: f32, m: f32, v: f32| w * shrink - fall(m, v);
+                if let Rule::Precondition { matrix, .. } = self.rules[param.0] {
+                    let adam = &|[mean, square, gradient]: [&mut [f32]; 3]| {
+                        for ((m, v), g) in mean.iter_mut().zip(square).zip(gradient) {
+                            [*m, *v] = averaged([*m, *v], *g);
+                            *g = fall(*m, *v);
+                        }
+                    };
+                    let step = soap::Step { spec, batch, gradient, clip, shrink, adam };
+                    return matrix.step([weights, mean, square, preconditioner[0]], &step, buffer);
+                }
                 match rest {
                     [] if spec.kind == OptimizerKind::RAdam => {
                         let rectified = rectification(beta2, (batch + 1) as f64).map(|it| it as f32 * root);
@@ -326,12 +356,10 @@ impl Optimizer {
                         let [m, v] = moved(old, g);
                         [stepped(old[0], m, v), m, v]
                     }),
-                    [peak, ..] => {
-                        apply([weights, mean, square, &mut peak[param]], gradient, |[w, m, v, peak], g| {
-                            let [m, v] = moved([w, m, v], g);
-                            [stepped(w, m, peak.max(v)), m, v, peak.max(v)]
-                        })
-                    }
+                    [peak, ..] => apply([weights, mean, square, peak], gradient, |[w, m, v, peak], g| {
+                        let [m, v] = moved([w, m, v], g);
+                        [stepped(w, m, peak.max(v)), m, v, peak.max(v)]
+                    }),
                 }
             }
         }

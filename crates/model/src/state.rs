@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
+use rayon::prelude::*;
 use stratum_base::{Corrupt, progress};
 use stratum_job::OptimizerSpec;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 use crate::graph::Model;
 use crate::ops::Param;
-use crate::optimizer::Optimizer;
+use crate::optimizer::{MOST_MOMENTS, Optimizer};
 use crate::tables::HeldRows;
 use crate::weights::Weights;
 
@@ -25,12 +26,14 @@ pub struct State {
     versions: VecDeque<Weights>,
     /// With weight prediction, where each of `versions` is expected to be `staleness` steps later.
     forecasts: VecDeque<Weights>,
+    /// Any [preconditioners](Optimizer::preconditioners) are the last.
     moments: Vec<Weights>,
     /// See [`Optimizer::required_moments`].
     required_moments: usize,
     tables: Vec<Param>,
     held: HeldRows,
     digests: Digests,
+    is_parallel: bool,
 }
 
 /// A digest in two terms. Those of all stages' replicated parameters and of all rows add up to the whole model's.
@@ -50,6 +53,9 @@ pub(crate) const NEWEST: &str = "weights.0.";
 
 /// The start of the names of the optimizer's tensors.
 pub(crate) const MOMENT: &str = "moment.";
+
+/// The start of the names of SOAP's preconditioners, which are flat.
+pub(crate) const PRECONDITIONER: &str = "moment.3.";
 
 /// A tensor's name in a shard, given one of [`State::prefixes`].
 pub(crate) fn tensor_name(prefix: &str, model: &Model, param: Param, tables: &[Param]) -> String {
@@ -98,8 +104,17 @@ pub(crate) fn term_of(name: &str, held: &HeldRows, tensor: &[f32]) -> u64 {
     progress::bounded(|| terms.fold(0, u64::wrapping_add))
 }
 
-fn checksum_of<'a>(sets: impl Iterator<Item = &'a Weights>) -> u32 {
-    sets.map(Weights::checksum).fold(0, u32::wrapping_add)
+/// What `work` makes of each of the `items`, here or on all of rayon's threads. Each thread lends it one buffer.
+fn map_all<T: Send, R: Send>(
+    is_parallel: bool,
+    items: impl Iterator<Item = T>,
+    work: impl Fn(&mut Vec<f32>, T) -> R + Send + Sync,
+) -> Vec<R> {
+    if is_parallel {
+        return Vec::from_iter(items).into_par_iter().map_init(Vec::new, work).collect();
+    }
+    let mut buffer = Vec::new();
+    items.map(|item| work(&mut buffer, item)).collect()
 }
 
 impl State {
@@ -123,7 +138,13 @@ impl State {
             tables: model.tables_of(layers.clone()),
             held,
             digests: Digests::default(),
+            is_parallel: false,
         };
+        let mut preconditioners = Optimizer::preconditioners(optimizer, model, layers);
+        preconditioners.retain(|&(param, _)| !state.versions[0][param].is_empty());
+        if !preconditioners.is_empty() {
+            state.moments.push(Weights::zeros_of(model, preconditioners.into_iter()));
+        }
         state.seal(model, 0);
         state
     }
@@ -141,6 +162,12 @@ impl State {
         state.versions.iter_mut().chain(&mut state.forecasts).for_each(|set| set.clone_from(weights));
         state.seal(model, 0);
         state
+    }
+
+    /// Has all of rayon's threads share its steps, a parameter each, with the same bits. Each thread then holds
+    /// [`Optimizer::buffer_bytes`], which a node's budget counts only once.
+    pub fn in_parallel(self) -> Self {
+        Self { is_parallel: true, ..self }
     }
 
     /// How many sets of predicted weights a state holds beside its versions.
@@ -207,27 +234,38 @@ impl State {
         self.verify(model)?;
         let added = self.advance(optimizer, gradient, clip);
         self.reseal(model, carried.wrapping_add(added))?;
-        let mut stepped = self.moments.iter().chain(self.versions.front());
-        stepped.try_for_each(|tensors| tensors.check_finite(model, "step", optimizer.epoch_of(batch)))
+        let (stepped, epoch) = (self.moments.iter().chain(self.versions.front()), optimizer.epoch_of(batch));
+        map_all(self.is_parallel, stepped, |_, it| it.check_finite(model, "step", epoch))
+            .into_iter()
+            .collect()
+    }
+
+    fn checksum_of<'a>(&self, sets: impl Iterator<Item = &'a Weights>) -> u32 {
+        map_all(self.is_parallel, sets, |_, it| it.checksum()).into_iter().fold(0, u32::wrapping_add)
     }
 
     /// A step drops the oldest version and forecast, and starts from a copy of the newest version.
     fn checksum_of_what_stays(&self) -> u32 {
         let younger = [&self.versions, &self.forecasts].into_iter().flat_map(|all| all.iter().rev().skip(1));
-        checksum_of(younger.chain(self.versions.front()).chain(&self.moments))
+        self.checksum_of(younger.chain(self.versions.front()).chain(&self.moments))
     }
 
     /// Makes the next version, and returns what that added to the checksum of what stays.
     fn advance(&mut self, optimizer: &Optimizer, gradient: &Weights, clip: f32) -> u32 {
-        let (mut next, mut added) = (self.versions.pop_back().expect("there is always a version"), 0u32);
-        for (param, gradient) in gradient.iter() {
+        let mut next = self.versions.pop_back().expect("there is always a version");
+        let mut sets = Vec::from_iter(self.moments.iter_mut().map(Weights::all_mut));
+        let tensors = next.all_mut().enumerate().map(move |(param, weights)| {
+            let moment = |order| sets.get_mut(order).and_then(Iterator::next).unwrap_or_default();
+            (Param(param), weights, std::array::from_fn::<_, MOST_MOMENTS, _>(moment))
+        });
+        let tensors = tensors.filter(|(param, ..)| !gradient[*param].is_empty());
+        let each = map_all(self.is_parallel, tensors, |buffer, (param, weights, moments)| {
             if let Some(newest) = self.versions.front() {
-                next[param].copy_from_slice(&newest[param]);
+                weights.copy_from_slice(&newest[param]);
             }
-            let more =
-                optimizer.update(self.version, param, &mut next[param], &mut self.moments, gradient, clip);
-            added = added.wrapping_add(more);
-        }
+            optimizer.update(self.version, param, (weights, moments), &gradient[param], clip, buffer)
+        });
+        let mut added = each.into_iter().fold(0, u32::wrapping_add);
         self.versions.push_front(next);
         if let Some(mut forecast) = self.forecasts.pop_back() {
             let steps = self.forecasts.len() as f32;
@@ -240,7 +278,7 @@ impl State {
     /// Seals the next version. The checksum comes after the digest, so that no moment is unguarded.
     fn reseal(&mut self, model: &Model, expected: u32) -> Result<()> {
         self.seal(model, self.version + 1);
-        let found = checksum_of(self.versions.iter().chain(&self.forecasts).chain(&self.moments));
+        let found = self.checksum_of(self.versions.iter().chain(&self.forecasts).chain(&self.moments));
         let changed = || Corrupt(format!("the weights changed in memory during step {}", self.version));
         ensure!(found == expected, changed());
         Ok(())
@@ -259,9 +297,11 @@ impl State {
 
     fn measure(&self, model: &Model) -> Digests {
         let mut digests = Digests::default();
-        for (name, param, tensor) in self.tensors(model) {
+        let term =
+            |_: &mut _, (name, param, tensor): (String, _, _)| (param, term_of(&name, &self.held, tensor));
+        for (param, term) in map_all(self.is_parallel, self.tensors(model), term) {
             let sum = if self.tables.contains(&param) { &mut digests.rows } else { &mut digests.replicated };
-            *sum = sum.wrapping_add(term_of(&name, &self.held, tensor));
+            *sum = sum.wrapping_add(term);
         }
         digests
     }
@@ -293,7 +333,7 @@ impl State {
 
     /// The names of the tensors that a checkpoint may lack.
     pub(crate) fn optional_tensors(&self, model: &Model) -> impl Iterator<Item = String> {
-        let prefixes = self.prefixes().into_iter().rev().zip(&self.moments[self.required_moments..]);
+        let prefixes = self.prefixes().into_iter().rev().zip(self.moments.iter().skip(self.required_moments));
         prefixes.flat_map(move |(prefix, tensors)| {
             tensors.iter().map(move |(param, _)| tensor_name(&prefix, model, param, &self.tables))
         })
@@ -305,11 +345,10 @@ impl State {
         model: &Model,
         mut fill: impl FnMut(&str, &HeldRows, &mut [f32]) -> Result<()>,
     ) -> Result<()> {
-        let params: Vec<Param> = self.versions[0].iter().map(|(param, _)| param).collect();
         let prefixes = self.prefixes();
         let all = self.versions.iter_mut().chain(&mut self.forecasts).chain(&mut self.moments);
         for (prefix, tensors) in prefixes.iter().zip(all) {
-            for &param in &params {
+            for param in Vec::from_iter(tensors.iter().map(|(param, _)| param)) {
                 fill(&tensor_name(prefix, model, param, &self.tables), &self.held, &mut tensors[param])?;
             }
         }

@@ -37,6 +37,13 @@ impl Weights {
         Self(tensors)
     }
 
+    /// Zeros for some parameters, in tensors of so many entries.
+    pub(crate) fn zeros_of(model: &Model, entries: impl Iterator<Item = (Param, usize)>) -> Self {
+        let mut tensors = vec![Vec::new(); model.parameters.len()];
+        entries.for_each(|(param, entries)| tensors[param.0] = vec![0.0; entries]);
+        Self(tensors)
+    }
+
     /// The whole model's random first weights.
     pub fn random(model: &Model, seed: u64) -> Self {
         let tensors = model.parameters.iter().enumerate().map(|(index, parameter)| {
@@ -49,6 +56,11 @@ impl Weights {
     pub fn iter(&self) -> impl Iterator<Item = (Param, &[f32])> {
         let all = self.0.iter().enumerate().map(|(index, tensor)| (Param(index), &tensor[..]));
         all.filter(|(_, tensor)| !tensor.is_empty())
+    }
+
+    /// Every parameter's tensor, held or not.
+    pub(crate) fn all_mut(&mut self) -> impl Iterator<Item = &mut [f32]> {
+        self.0.iter_mut().map(|tensor| &mut tensor[..])
     }
 
     /// Goes on from `last` for `steps` more steps like the one that led there from `before`.

@@ -430,14 +430,22 @@ fn no_bit_that_flips_in_a_tiles_labels_changes_the_loss_or_the_scores_unseen() -
 
 #[test]
 fn no_bit_that_flips_in_muons_buffers_changes_its_step_unseen() -> Result<()> {
-    let text =
-        "dataset = 'd'\nrun = 'r'\n[model]\nkind = 'gcn'\nhidden_channels = 64\n[optimizer]\nkind = 'muon'";
-    let job = Job::parse(text, "job")?;
+    assert_step_is_guarded("muon", true)
+}
+
+#[test]
+fn no_bit_that_flips_in_soaps_buffers_or_state_changes_its_step_unseen() -> Result<()> {
+    assert_step_is_guarded("soap", true).and_then(|()| assert_step_is_guarded("soap", false))
+}
+
+fn assert_step_is_guarded(kind: &str, spares_state: bool) -> Result<()> {
+    let text = "dataset = 'd'\nrun = 'r'\n[model]\nkind = 'gcn'\nhidden_channels = 64\n[optimizer]";
+    let job = Job::parse(&format!("{text}\nkind = '{kind}'"), "job")?;
     let model = Model::new(&job.model, 3, 2)?;
     let (optimizer, gradient) = (Optimizer::new(&job.optimizer, &model, 1)?, Weights::random(&model, 1));
     let first = shard::initial_state(&model, &job)?;
-    assert_all_caught("Muon", Strike::Flip, || {
-        IS_NOTING.set(false);
+    assert_all_caught(kind, Strike::Flip, || {
+        IS_NOTING.set(!spares_state);
         let mut state = first.clone();
         IS_NOTING.set(true);
         state.step(&model, &optimizer, 0, &gradient, 1.0).map(|()| state.digest())

@@ -470,7 +470,11 @@ impl Demand<'_> {
         let means = self.outline.mean_words;
         let measured = layout.in_flight * layout.rounding_blocks * size_of::<Block>();
         let stepping = Optimizer::buffer_bytes(optimizer, self.model, self.layers.clone());
+        let preconditioners = Optimizer::preconditioners(optimizer, self.model, self.layers.clone());
+        let listed = if preconditioners.is_empty() { 0 } else { names / copies };
         each.sum::<u64>()
+            + preconditioners.into_iter().map(|(_, words)| heap_bytes(4 * words as u64)).sum::<u64>()
+            + listed
             + ((4 * layout.in_flight + 48) * means) as u64
             + Pages::<Block>::bytes_for(2 * layout.tally_blocks as u64)
             + if measured > 0 { heap_bytes((measured + align_of::<Block>()) as u64) } else { 0 }

@@ -1,8 +1,8 @@
 //! How large a job's checkpoints are, and how many of them can lie in each place at once.
 
 use stratum_base::ThirdHolders;
-use stratum_job::{BestBy, Job, KeepEpochs, Launcher};
-use stratum_model::{Model, State};
+use stratum_job::{BestBy, Job, KeepEpochs, Launcher, OptimizerSpec};
+use stratum_model::{Model, Optimizer, State};
 use stratum_plan::epochs_in_flight;
 
 /// What a tensor takes in a shard's header besides its name, and what a file takes besides its contents.
@@ -19,6 +19,8 @@ const DEVIATIONS: f64 = 4.0;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SetBytes {
     replicated: u64,
+    /// What the optimizer keeps besides its sets.
+    preconditioners: u64,
     /// The tables, of which each partition writes its own rows.
     tables: u64,
     /// How many rows each has.
@@ -28,12 +30,15 @@ pub(crate) struct SetBytes {
 }
 
 impl SetBytes {
-    pub fn of(model: &Model) -> Self {
+    pub fn of(model: &Model, optimizer: &OptimizerSpec) -> Self {
         let name = |it: &stratum_model::Parameter| HEADER_BYTES + it.name.len() as u64;
         let tables = Vec::from_iter(model.tables().into_iter().map(|table| &model.parameters[table.0]));
         let replicated = model.replicated_of(0..model.layers());
         Self {
             replicated: replicated.map(|(_, it)| 4 * it.entries() as u64 + name(it)).sum(),
+            preconditioners: (Optimizer::preconditioners(optimizer, model, 0..model.layers()).into_iter())
+                .map(|(param, words)| 4 * words as u64 + name(&model.parameters[param.0]))
+                .sum(),
             tables: tables.iter().map(|it| 4 * it.entries() as u64).sum(),
             rows: model.table_rows() as u64,
             table_names: tables.into_iter().map(name).sum(),
@@ -87,7 +92,9 @@ impl Checkpoints {
         let is_checked = job.training.recompute_every > 0;
         Self {
             // The shards, their folder, the manifest and the record.
-            replicated_bytes: sets * set.replicated + FILE_BYTES * (u64::from(stages) + 3),
+            replicated_bytes: sets * set.replicated
+                + set.preconditioners
+                + FILE_BYTES * (u64::from(stages) + 3),
             table_bytes: sets * set.tables
                 + set.rows * ROW_BYTES
                 + table_files * (FILE_BYTES + sets * set.table_names),
@@ -195,16 +202,22 @@ impl Checkpoints {
 fn a_checkpoint_is_counted_at_little_more_than_it_takes() -> anyhow::Result<()> {
     let folder = tempfile::tempdir()?;
     let (dataset, shard) = (stratum_graph::testing::awkward(folder.path(), 0), folder.path().join("shard"));
-    for more in
-        ["", "model.embeddings = 'learned'", "optimizer.predict_weights = true", "optimizer.kind = 'sgd'"]
-    {
+    for more in [
+        "",
+        "model.embeddings = 'learned'",
+        "optimizer.predict_weights = true",
+        "optimizer.kind = 'sgd'",
+        "optimizer.kind = 'soap'",
+    ] {
         let text =
             format!("dataset = 'd'\nrun = 'r'\ntraining.staleness = 3\nmodel.hidden_channels = 128\n{more}");
         let job = Job::parse(&text, "job")?;
         let model = Model::for_job(&job, dataset.meta())?;
         stratum_model::shard::write_initial(&shard, &model, &job)?;
-        let (taken, counted) =
-            (shard.metadata()?.len(), Checkpoints::new(&job, SetBytes::of(&model), 1, 1).bytes(1));
+        let (taken, counted) = (
+            shard.metadata()?.len(),
+            Checkpoints::new(&job, SetBytes::of(&model, &job.optimizer), 1, 1).bytes(1),
+        );
         assert!((taken..taken * 11 / 10).contains(&counted), "{more}: {counted} for {taken}");
     }
     Ok(())
@@ -217,8 +230,12 @@ fn local_shards_take_a_few_checkpoints_on_a_machine_that_does_not_hold_every_epo
         "job",
     )?;
     let more = |tables, chance| {
-        let it =
-            Checkpoints::new(&job, SetBytes { replicated: 1 << 20, tables, rows: 0, table_names: 0 }, 4, 1);
+        let it = Checkpoints::new(
+            &job,
+            SetBytes { replicated: 1 << 20, preconditioners: 0, tables, rows: 0, table_names: 0 },
+            4,
+            1,
+        );
         (it.store_and_local_bytes(1, chance) - it.store_bytes(1, chance)) / it.bytes(1)
     };
     assert_eq!([more(0, 0.1), more(0, 1.0), more(1 << 20, 0.1)], [4, 0, 0]);
@@ -228,8 +245,12 @@ fn local_shards_take_a_few_checkpoints_on_a_machine_that_does_not_hold_every_epo
 #[test]
 fn embeddings_need_no_more_of_a_shared_disk_than_two_copies_but_for_their_third_holders() {
     let job = Job::parse("dataset = 'd'\nrun = 'r'\nmodel.num_layers = 2", "job").unwrap();
-    let it =
-        Checkpoints::new(&job, SetBytes { replicated: 0, tables: 1 << 20, rows: 0, table_names: 0 }, 4, 1);
+    let it = Checkpoints::new(
+        &job,
+        SetBytes { replicated: 0, preconditioners: 0, tables: 1 << 20, rows: 0, table_names: 0 },
+        4,
+        1,
+    );
     assert!(it.store_bytes(4, 1.0) <= it.bytes(2 * it.epochs()), "more than two copies are counted");
     let thirds = |of| it.with_third_holders(of).store_bytes(4, 1.0) - it.store_bytes(4, 1.0);
     assert_eq!(thirds(ThirdHolders::Foremost), it.bytes(it.foremost()));

@@ -203,7 +203,7 @@ impl Programs {
             .build()?;
         Ok(Self {
             tape: progress::bounded(|| Tape::for_job(&model, training, meta.labels)),
-            set_bytes: SetBytes::of(&model),
+            set_bytes: SetBytes::of(&model, optimizer),
             optimizer: optimizer.clone(),
             usual: epoch(training.eval_every == 1, 0),
             heaviest: epoch(training.eval_every > 0, mass_blocks),

@@ -9,7 +9,7 @@ const METRICS = {
   mrr: "MRR",
 };
 const MODELS = { gcn: "GCN", gcnii: "GCNII", sage: "GraphSAGE" };
-const OPTIMIZERS = { adam: "Adam", adamw: "AdamW", muon: "Muon", sgd: "SGD" };
+const OPTIMIZERS = { adam: "Adam", adamw: "AdamW", muon: "Muon", sgd: "SGD", soap: "SOAP" };
 
 // A forecast reads one version more than the pipeline is deep.
 const stalenessBound = ({ training, optimizer }) =>

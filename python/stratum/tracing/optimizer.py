@@ -57,7 +57,7 @@ def table(
     if type(optimizer) not in _SETTINGS:
         known = ", ".join(kind.__name__ for kind in _SETTINGS)
         raise UnsupportedOperationError(
-            f"`optimizer` is {name}: use torch's {known}, or `stratum.Muon`"
+            f"`optimizer` is {name}: use torch's {known}, or `stratum.Muon` or `stratum.SOAP`"
         )
     if any(it and it.get("step", 1) for it in optimizer.state.values()):
         raise BadInputError(

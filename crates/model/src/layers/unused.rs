@@ -6,7 +6,7 @@ use stratum_job::{Job, ModelSpec, OptimizerKind};
 use crate::formula::EdgeInput;
 use crate::graph::Model;
 use crate::ops::{Edges, Op, OpNode};
-use crate::{Objective, muon};
+use crate::{Objective, muon, soap};
 
 /// A line for each thing that `model` leaves unused.
 pub(super) fn complaints(job: &Job, model: &Model, meta: &Meta) -> Vec<String> {
@@ -62,6 +62,11 @@ pub(super) fn complaints(job: &Job, model: &Model, meta: &Meta) -> Vec<String> {
     }
     if job.optimizer.kind == OptimizerKind::Muon && !muon::matrices(&job.optimizer, model).contains(&true) {
         lines.push("this model has no hidden matrix for Muon, so AdamW steps all of it".into());
+    }
+    if job.optimizer.kind == OptimizerKind::Soap
+        && soap::matrices(&job.optimizer, model, 0..model.layers()).next().is_none()
+    {
+        lines.push("this model has no matrix with a side within `max_precond_dim` for SOAP, so AdamW steps all of it".into());
     }
     let training = &job.training;
     let ranks = Objective::metrics_for(meta.labels, training).into_iter().find(|metric| metric.ranks());

@@ -65,7 +65,7 @@ impl<'a> Reference<'a> {
         let objective = Objective::new(meta.labels, &training)?.for_model(model);
         let optimizer = Optimizer::new(&job.optimizer, model, training.batches_per_epoch)?;
         let tape = Tape::for_job(model, &training, meta.labels);
-        let state = shard::initial_state(model, job)?;
+        let state = shard::initial_state(model, job)?.in_parallel();
         let links = Links::new(model, meta, &training)?;
         let rounding = Rounding::of(&tape, 0..model.layers());
         let mut this = Self {

@@ -14,7 +14,8 @@ use stratum_job::Job;
 use super::{term, write_state};
 use crate::graph::Model;
 use crate::ops::Param;
-use crate::state::{MOMENT, State, tensor_name};
+use crate::optimizer::Optimizer;
+use crate::state::{MOMENT, PRECONDITIONER, State, tensor_name};
 use crate::tables::HeldRows;
 use crate::tensor_file::{self, IDS, Sink, Tensor, TensorFile, in_pieces};
 use crate::weights::{Weights, random_entry};
@@ -85,6 +86,11 @@ impl<'a> Initial<'a> {
                 digest = digest.wrapping_add(term(&name, |sink| stream(&source, sink))?);
                 tensors.push((name, parameter.shape.clone(), source));
             }
+        }
+        for (param, words) in Optimizer::preconditioners(&self.job.optimizer, model, 0..model.layers()) {
+            let (name, source) = (tensor_name(PRECONDITIONER, model, param, &[]), Source::Zeros(words));
+            digest = digest.wrapping_add(term(&name, |sink| stream(&source, sink))?);
+            tensors.push((name, vec![words], source));
         }
         for (name, table, data) in rows.tensors(model) {
             tensors.push((name, vec![ids.len(), model.table_width(table)], Source::Data(data)));

@@ -118,7 +118,9 @@ fn write_state(file: &File, model: &Model, state: &State, replicated: bool) -> R
         if is_part(&name) {
             tensors.push((name, vec![ids.len(), model.table_width(param)], data));
         } else if replicated {
-            tensors.push((name, model.parameters[param.0].shape.clone(), data));
+            let parameter = &model.parameters[param.0];
+            let is_flat = data.len() != parameter.entries();
+            tensors.push((name, if is_flat { vec![data.len()] } else { parameter.shape.clone() }, data));
         }
     }
     let digest = if replicated { state.digest() } else { state.digests().rows };

@@ -3,6 +3,7 @@
 import importlib.abc
 import importlib.util
 import sys
+from collections import OrderedDict
 
 import numpy as np
 import pytest
@@ -52,6 +53,17 @@ class Settings(dict):
     __getattr__ = dict.__getitem__
 
 
+class RemoteList(list):
+    __iter__ = __len__ = __getitem__ = __bool__ = refuse
+
+
+class RemoteTable(OrderedDict):
+    __iter__ = __len__ = __getitem__ = items = keys = values = refuse
+
+    def __init__(self):
+        super().__setitem__("loaded", [])
+
+
 def lazy_module():
     spec = importlib.util.spec_from_loader("never_imported", importlib.abc.Loader())
     spec.loader.exec_module, spec.loader.create_module = refuse, lambda _: None
@@ -65,7 +77,9 @@ LAZY = None
 
 
 @pytest.mark.parametrize("graph", [graphs.messy, lambda: graphs.linked(0, 1)])
-@pytest.mark.parametrize("make", [Slotted, Proxy, Sealed, Endless, Settings, lazy_module])
+@pytest.mark.parametrize(
+    "make", [Slotted, Proxy, Sealed, Endless, Settings, RemoteList, RemoteTable, lazy_module]
+)
 def test_a_job_trains_and_gives_its_module_back(tmp_path, monkeypatch, make, graph):
     monkeypatch.setattr(sys.modules[__name__], "LAZY", lazy := make())
 
@@ -108,7 +122,6 @@ def test_a_count_within_one_is_still_found(imported, tmp_path, make):
     assert not calls
 
 
-@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="a list is searched as lists are")
 def test_a_list_that_loads_itself_is_not_asked_to(imported, tmp_path):
     class Remote(list):
         def __iter__(self):
@@ -117,3 +130,17 @@ def test_a_list_that_loads_itself_is_not_asked_to(imported, tmp_path):
     dataset, rows, training = imported("messy")[1], Remote(), stratum.Training(epochs=1)
     job = stratum.Job(dataset, tmp_path / "run", GCNConv(FEATURES, CLASSES), training=training)
     assert len(job.train(progress=False, on_epoch=lambda it: rows).history) == 1
+
+
+def test_a_count_within_such_a_list_is_still_found(imported, tmp_path):
+    calls = RemoteList()
+
+    class Net(GCNConv):
+        def forward(self, x, edge_index):
+            calls.append(1)
+            return super().forward(x, edge_index)
+
+    job = stratum.Job(imported("messy")[1], tmp_path / "run", Net(FEATURES, CLASSES))
+    with pytest.raises(stratum.UnsupportedOperationError, match="calls` changes between calls"):
+        job.plan()
+    assert list.__len__(calls) == 0

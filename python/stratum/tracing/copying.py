@@ -22,7 +22,7 @@ from stratum.tracing import decoders, guard, outside, relational
 from stratum.tracing.adjacency import Adjacency
 from stratum.tracing.editions import Edition
 from stratum.tracing.inputs import GraphShape
-from stratum.tracing.lazy import is_a
+from stratum.tracing.lazy import is_a, may_load_itself
 from stratum.tracing.messages import EdgeSet, Ends
 from stratum.tracing.model import misreads_counts, signature, with_calls, with_kinds
 from stratum.tracing.module import forget_caches, materialize, record, state_of
@@ -212,7 +212,7 @@ def _with_its_functions(module: Module) -> Module:
     functions: list[Any] = []
     cells: dict[int, tuple[Any, Any]] = {}
     for _, thing in reachable(module, into_classes=False):
-        if _cannot_be_asked(thing):
+        if _cannot_be_asked(thing) or (may_load_itself(thing) and not leads_back(thing)):
             memo[id(thing)] = thing
         elif isinstance(thing, torch.Tensor) and not thing.is_leaf:
             memo[id(thing)] = thing.detach().clone()

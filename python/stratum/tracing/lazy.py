@@ -5,8 +5,11 @@ pass on all but an `AttributeError`.
 """
 
 import contextlib
+import functools
 import inspect
 import types
+from collections import OrderedDict, deque
+from collections.abc import Iterable
 from typing import Any, TypeGuard, TypeVar, overload
 
 _T = TypeVar("_T")
@@ -45,3 +48,38 @@ def attributes(thing: Any) -> Any:
     except Exception:
         found = asked(thing, "__dict__")
     return found if issubclass(type(found), dict | types.MappingProxyType) else None
+
+
+def _methods_of(container: Any) -> Any:
+    """The built-in class whose methods read what it holds now. A subclass's own may load more."""
+    plain = (OrderedDict, dict, list, tuple, set, deque)
+    return next((it for it in plain if issubclass(type(container), it)), None)
+
+
+def may_load_itself(thing: Any) -> bool:
+    """Whether it is a container whose class has its own way through its entries."""
+    kind = _methods_of(thing)
+    return bool(kind) and type(thing).__iter__ is not kind.__iter__
+
+
+def size(container: Any) -> int:
+    """`len`. Only a proxy is asked."""
+    kind = _methods_of(container)
+    return int(kind.__len__(container)) if kind else len(container)
+
+
+def keys(container: Any) -> Iterable[Any]:
+    """A dictionary's keys, or the places in any other container."""
+    return _iterated(container) if is_a(container, dict) else range(size(container))
+
+
+def values(container: Any) -> Iterable[Any]:
+    """What it holds, in the order of its `keys`."""
+    if issubclass(type(container), dict):
+        return map(functools.partial(dict.get, container), _iterated(container))
+    return iter(container.values()) if is_a(container, dict) else _iterated(container)
+
+
+def _iterated(container: Any) -> Any:
+    kind = _methods_of(container)
+    return kind.__iter__(container) if kind else iter(container)

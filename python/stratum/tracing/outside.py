@@ -28,7 +28,7 @@ import numpy as np
 import torch
 
 from stratum.errors import UnsupportedOperationError
-from stratum.tracing.lazy import is_a
+from stratum.tracing.lazy import is_a, values
 from stratum.tracing.refusal import is_users, module_of, quoted
 from stratum.tracing.state import by_attributes, listed, names_in, own_modules, reachable, remedy
 
@@ -198,8 +198,7 @@ def _named_by(frame: FrameType) -> Iterator[tuple[str, Any]]:
     for path, thing in found:
         yield path, thing
         if is_a(thing, dict | list | tuple):
-            entries = thing.values() if is_a(thing, dict) else thing
-            some = itertools.islice(entries, _MOST_ENTRIES)
+            some = itertools.islice(values(thing), _MOST_ENTRIES)
             yield from ((path, it) for it in some if not is_a(it, type))
     # numpy and pandas read the clock for these words.
     words = {it for it in (*frame.f_code.co_consts, *names) if is_a(it, str)}

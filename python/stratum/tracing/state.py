@@ -35,7 +35,7 @@ from torch.nn import Module
 from torch.nn.parameter import is_lazy
 from torch.utils._pytree import tree_leaves
 
-from stratum.tracing.lazy import asked, attributes, is_a, is_routine
+from stratum.tracing.lazy import asked, attributes, is_a, is_routine, keys, size, values
 from stratum.tracing.refusal import Unsupported, is_users_module
 
 # Anything larger is data, and no counter.
@@ -136,9 +136,8 @@ class _Walk:
         if is_a(thing, Slot):
             yield path, thing.get()
         elif is_a(thing, (*_CONTAINERS, tuple)):
-            if len(thing) <= _MOST_ENTRIES:
-                entries = thing.items() if is_a(thing, dict) else enumerate(thing)
-                for key, it in list(entries):
+            if size(thing) <= _MOST_ENTRIES:
+                for key, it in list(zip(keys(thing), values(thing), strict=False)):
                     if not is_a(it, Number | str):
                         yield f"{path}[{key if is_a(key, int | str) else id(key)!r}]", it
         elif is_a(thing, ContextVar):
@@ -298,9 +297,9 @@ def _reading(thing: Any) -> Any:
     if is_a(thing, (Number, *_WORDS)):
         return repr(thing) if is_a(thing, Number) else thing
     if is_a(thing, (*_CONTAINERS, tuple)):
-        entries = _contents(thing) if len(thing) <= _MOST_IN_BULK else ()
+        held = _contents(thing) if size(thing) <= _MOST_IN_BULK else ()
         is_plain = (Number, *_WORDS)
-        return len(thing), [_reading(it) if is_a(it, is_plain) else None for it in entries]
+        return size(thing), [_reading(it) if is_a(it, is_plain) else None for it in held]
     if is_a(thing, types.GeneratorType):
         # What a `for` or a `yield from` is in the middle of is no local variable.
         frame, inner = (
@@ -418,7 +417,7 @@ def snapshot(root: Any, with_tensors: bool = True) -> Snapshot:
     for _, thing in walk(root):
         if is_a(thing, (Slot, *_GENERATORS)) or _is_small_array(thing):
             changeable += [thing] * (not is_a(thing, random.SystemRandom))
-        elif is_a(thing, _CONTAINERS) and len(thing) <= _MOST_ENTRIES:
+        elif is_a(thing, _CONTAINERS) and size(thing) <= _MOST_ENTRIES:
             changeable.append(thing)
         if walk.is_holder(thing) and (held := attributes(thing)) is not None:
             changeable.append(held)
@@ -434,7 +433,7 @@ def again(earlier: Snapshot) -> Snapshot:
 
 def _contents(thing: Any) -> Any:
     if is_a(thing, (*_CONTAINERS, tuple)):
-        return [*thing, *thing.values()] if is_a(thing, dict) else list(thing)
+        return [*keys(thing), *values(thing)] if is_a(thing, dict) else list(values(thing))
     if is_a(thing, Slot):
         return thing.get()
     if is_a(thing, np.ndarray):
@@ -486,8 +485,8 @@ class Bulk:
     @staticmethod
     def _parts(thing: Any, walk: _Walk) -> list[Any]:
         if is_a(thing, _CONTAINERS) or _is_array(thing):
-            size = len(thing) if is_a(thing, _CONTAINERS) else thing.size
-            return [thing] * (_MOST_ENTRIES < size <= _MOST_IN_BULK)
+            count = size(thing) if is_a(thing, _CONTAINERS) else thing.size
+            return [thing] * (_MOST_ENTRIES < count <= _MOST_IN_BULK)
         if type(thing) is np.ndarray and thing.dtype.hasobject and thing.ndim:
             return [thing] * (thing.size <= _MOST_IN_BULK)
         if is_a(thing, _BUFFERS):
@@ -526,8 +525,7 @@ def _data_in(thing: Any) -> list[Any]:
         if is_a(it, (*_CONTAINERS, tuple)):
             if id(it) not in found:
                 found[id(it)] = it
-                entries = it.values() if is_a(it, dict) else it
-                waiting += itertools.islice(entries, _MOST_IN_AN_OBJECT)
+                waiting += itertools.islice(values(it), _MOST_IN_AN_OBJECT)
         elif _has_data(it):
             waiting.append(attributes(it))
     return [it for it in found.values() if not is_a(it, tuple)]

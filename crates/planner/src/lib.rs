@@ -11,6 +11,7 @@
 mod bills;
 mod cache;
 mod candidate;
+mod cgroup;
 mod checkpoints;
 mod cost;
 mod counting;

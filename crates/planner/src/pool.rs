@@ -8,8 +8,6 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{Resource, getrlimit};
 use stratum_base::{Refused, allocator};
 
-use crate::probe::own_cgroup_limit_bytes;
-
 const WAY_OUT: &str =
     "Allow this command 2 GB, as with `ulimit -v` and `ulimit -d`, or run it on another host";
 
@@ -24,7 +22,7 @@ const MOST_OF_CGROUP: f64 = 0.9;
 pub(crate) fn on_threads<T: Send>(most: usize, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
     let (pool, (working, done)) = (pool(most)?, mpsc::channel::<()>());
     // A limit beyond the process's own caps is never reached.
-    let limit = own_cgroup_limit_bytes().filter(|&limit| limits().all(|cap| limit < cap));
+    let limit = cgroup_room_bytes().filter(|&limit| limits().all(|cap| limit < cap));
     let Some(limit) = limit else { return pool.install(work) };
     let watch = move || loop {
         if unshared_bytes().is_some_and(|bytes| bytes as f64 > MOST_OF_CGROUP * limit as f64) {
@@ -44,6 +42,11 @@ pub(crate) fn on_threads<T: Send>(most: usize, work: impl FnOnce() -> Result<T> 
     })
 }
 
+/// How large this process may grow, beside the others in its cgroup.
+fn cgroup_room_bytes() -> Option<u64> {
+    Some(crate::cgroup::free_bytes()?.saturating_add(unshared_bytes().unwrap_or(0)))
+}
+
 /// What is resident of this process, without the files that the kernel can drop.
 fn unshared_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
@@ -54,7 +57,7 @@ fn unshared_bytes() -> Option<u64> {
 /// A thread for each core, up to `most`.
 pub(crate) fn pool(most: usize) -> Result<ThreadPool> {
     let room =
-        limits().chain(own_cgroup_limit_bytes()).min().map_or(most, |bytes| (bytes / THREAD_BYTES) as usize);
+        limits().chain(cgroup_room_bytes()).min().map_or(most, |bytes| (bytes / THREAD_BYTES) as usize);
     let threads = std::thread::available_parallelism()?.get().min(room.clamp(1, most));
     let pool =
         ThreadPoolBuilder::new().num_threads(threads).start_handler(|_| refuse_without_memory()).build();

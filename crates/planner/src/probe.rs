@@ -2,6 +2,7 @@
 //!
 //! Each rate is the best of many short trials, which other work disturbs least.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::hint::black_box;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -10,6 +11,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use stratum_base::BadInput;
 use stratum_kernels::{Pages, dense};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
@@ -42,14 +44,17 @@ impl Hardware {
         let free_bytes = free_disk_bytes(folder).with_context(measuring)?;
         let trial = tempfile::tempfile_in(folder)
             .map_err(|error| BadInput(format!("cannot write to {}: {error}", folder.display())))?;
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let allowed = sched_getaffinity(None).context("asking which processors may be used")?;
+        let allowed = (0..CpuSet::MAX_CPU).filter(|&it| allowed.is_set(it));
         Ok(Self {
-            cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
+            cores,
             memory_bytes: offered(available_memory_bytes()),
             disk_bytes: offered(free_bytes),
             disk: None,
             rack: None,
             uplink_bytes_per_second: None,
-            core_flops: core_flops()?,
+            core_flops: core_flops()? * share_of_a_core(Path::new("/sys/devices/system/cpu"), allowed, cores),
             steal: std::fs::read_to_string("/proc/stat").ok().and_then(|it| steal(&it)).unwrap_or(0.0),
             disk_bytes_per_second: disk_bytes_per_second(&trial).with_context(measuring)?,
             link_bytes_per_second: ASSUMED_LINK_BYTES_PER_SECOND,
@@ -66,20 +71,26 @@ fn steal(stat: &str) -> Option<f64> {
     Some(stolen / (user + nice + system + hard + soft).max(stolen).max(1.0))
 }
 
+/// What each of so many busy `threads` gets of a core, on the `allowed` processors. Two hardware threads of one core share
+/// its multipliers, which one thread of a dense product fills by itself.
+fn share_of_a_core(processors: &Path, allowed: impl Iterator<Item = usize>, threads: u32) -> f64 {
+    let core_of = |number: usize| {
+        let siblings = processors.join(format!("cpu{number}/topology/thread_siblings_list"));
+        std::fs::read_to_string(siblings).unwrap_or(number.to_string())
+    };
+    (BTreeSet::from_iter(allowed.map(core_of)).len() as f64 / f64::from(threads)).min(1.0)
+}
+
 /// The part of what is free that a plan may use.
 pub(crate) fn offered(bytes: u64) -> u64 {
     (bytes as f64 * OFFERED_SHARE) as u64
 }
 
-/// What the kernel could give us now, within a scheduler's cgroup limit if there is one.
+/// What the kernel could give us now, within what a container's or a scheduler's cgroup has left.
 pub fn available_memory_bytes() -> u64 {
     let memory = RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram());
     let system = System::new_with_specifics(memory);
-    system.available_memory().min(own_cgroup_limit_bytes().unwrap_or(u64::MAX))
-}
-
-pub(crate) fn own_cgroup_limit_bytes() -> Option<u64> {
-    cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &std::fs::read_to_string("/proc/self/cgroup").ok()?)
+    system.available_memory().min(crate::cgroup::free_bytes().unwrap_or(u64::MAX))
 }
 
 /// What the disk that holds `folder` has free.
@@ -121,20 +132,6 @@ pub fn link_bytes_towards(peer: SocketAddr) -> Option<[u64; 2]> {
     Some([column(0)?, column(8)?])
 }
 
-/// The least limit from our own cgroup up. A container's is at the root, but Slurm's is on the job's group.
-fn cgroup_limit_bytes(mount: &Path, membership: &str) -> Option<u64> {
-    let limit_files =
-        membership.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
-            ("", group) => Some((mount.to_owned(), group, "memory.max")),
-            ("memory", group) => Some((mount.join("memory"), group, "memory.limit_in_bytes")),
-            _ => None,
-        });
-    let files = limit_files.flat_map(|(root, group, name)| {
-        Path::new(group).ancestors().map(move |group| root.join(group).join(name))
-    });
-    files.filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok()).min()
-}
-
 fn least_seconds(trials: usize, mut work: impl FnMut()) -> f64 {
     let timed = |_| {
         let start = Instant::now();
@@ -170,32 +167,23 @@ fn disk_bytes_per_second(file: &File) -> std::io::Result<f64> {
     outcome.map(|()| (SUSTAINED_SHARE * block.len() as f64 / seconds).log2().round().exp2())
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_limit_on_any_enclosing_cgroup_counts() -> Result<()> {
-        let mount = tempfile::tempdir()?;
-        let limits = [
-            ("slurm/job_7/memory.max", "4000\n"),
-            ("slurm/job_7/step_0/memory.max", "max\n"),
-            ("memory/job_8/memory.limit_in_bytes", "3000\n"),
-        ];
-        for (name, text) in limits {
-            let file = mount.path().join(name);
-            std::fs::create_dir_all(file.parent().unwrap())?;
-            std::fs::write(file, text)?;
-        }
-        assert_eq!(cgroup_limit_bytes(mount.path(), "0::/slurm/job_7/step_0\n"), Some(4000));
-        assert_eq!(cgroup_limit_bytes(mount.path(), "5:cpu:/\n4:memory:/job_8/task\n"), Some(3000));
-        assert_eq!(cgroup_limit_bytes(mount.path(), "0::/user\n"), None);
-        Ok(())
-    }
-}
-
 #[test]
 fn steal_is_a_share_of_the_time_worked() {
     assert_eq!(steal("cpu  60 5 25 900 7 1 9 20 0 0\ncpu0 1 2 3 4 5 6 7 8"), Some(0.2));
     assert_eq!([steal("cpu 0 0 0 0 0 0 0 0"), steal("cpu 1 2 3 4\ncpu0 1 2 3 4")], [Some(0.0), None]);
+}
+
+#[test]
+fn hardware_threads_of_one_core_count_as_that_core() -> Result<()> {
+    let processors = tempfile::tempdir()?;
+    for (number, siblings) in ["0,2\n", "1,3\n", "0,2\n", "1,3\n"].into_iter().enumerate() {
+        let topology = processors.path().join(format!("cpu{number}/topology"));
+        std::fs::create_dir_all(&topology)?;
+        std::fs::write(topology.join("thread_siblings_list"), siblings)?;
+    }
+    let share = |allowed, threads| share_of_a_core(processors.path(), allowed, threads);
+    assert_eq!([share(0..4, 4), share(0..2, 2)], [0.5, 1.0]);
+    assert_eq!(share(0..4, 2), 1.0, "a quota of two leaves each thread a core");
+    assert_eq!(share(4..8, 4), 1.0, "the topology is hidden");
+    Ok(())
 }

@@ -341,3 +341,17 @@ def test_a_plan_can_be_had_without_data(lab):
     plan = json.loads(lab.stratum("plan", job, "--vertices=1e8", "--edges=5e9", "--json").stdout)
     assert 0 < plan["bytes_between_nodes"] < plan["naive_bytes"]
     assert not Path(job.run).exists()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+@pytest.mark.parametrize("limit", ["max", "high"])
+def test_a_plan_fits_what_a_container_has_left(lab, limit):
+    """The cgroup's files are made up, in a mount that the command alone sees."""
+    script = (
+        "mount -t tmpfs none /sys/fs/cgroup && cd /sys/fs/cgroup"
+        f" && echo 4000000000 > memory.{limit} && echo 3500000000 > memory.current"
+        ' && echo inactive_file 500000000 > memory.stat && exec "$@"'
+    )
+    job = lab.job(lab.dataset(graphs.messy())).update(cluster={"machines": 2, "memory": None})
+    plan = lab.run("unshare", "--mount", "sh", "-c", script, "-", lab.binary, "plan", job, "--json")
+    assert 2 * max(map(int, re.findall(r'"cap_bytes": ?(\d+)', plan.stdout))) == 900_000_000

@@ -96,6 +96,11 @@ class Request:
     ports: str | None
     # The run's folder, if the machines are to be collected into it should this command go first.
     collect_into: str | None = None
+    interface: str | None = None
+
+    @property
+    def submitter(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in str(self.host) else f"{self.host}:{self.port}"
 
     @property
     def reservation(self) -> str:
@@ -170,7 +175,7 @@ class Machine:
         # Older versions of Ray do not tell.
         labels: Any = getattr(ray.get_runtime_context(), "get_node_labels", dict)
         self.rack = labels().get("rack")
-        self.submitter = f"{request.host}:{request.port}"
+        self.submitter = request.submitter
         self.command: str | None = None
         self.address: str | None = None
         self.trouble: str | None = None
@@ -270,7 +275,10 @@ class Machine:
             command = [
                 _program(request.binary),
                 *("agent", "--exit-when-done", "--join", join, "--name", self.name),
-                *("--dir", str(folder), "--credentials", credentials, "--advertise", self.ip),
+                *("--dir", str(folder), "--credentials", credentials),
+                f"--interface={request.interface}"
+                if request.interface
+                else f"--advertise={self.ip}",
                 "--notice-on-stdin",
                 *(["--hold", str(self.hold)] if self.was_held else []),
                 *(["--ports", request.ports] if request.ports else []),
@@ -618,8 +626,11 @@ def _bundle(request: Request) -> dict[str, float]:
 
 def _own_host() -> str:
     """This host's address as Ray's machines see it. No packet is sent."""
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.connect((ray.nodes()[0]["NodeManagerAddress"], 1))
+    family, kind, *_, address = min(
+        socket.getaddrinfo(ray.nodes()[0]["NodeManagerAddress"], 1, type=socket.SOCK_DGRAM)
+    )
+    with socket.socket(family, kind) as probe:
+        probe.connect(address)
         return probe.getsockname()[0]
 
 
@@ -687,7 +698,7 @@ class Reservation:
         elif not actors and time.monotonic() > self.since + ANSWER_SECONDS:
             free = self.group.bundle_specs[0]
             self.say("wait", f"waiting for Ray to find {count} machines, each with {free} free")
-        submitter = f"{request.host}:{request.port}"
+        submitter = request.submitter
         asked = {name: it.attend.remote(self.command, submitter) for name, it in actors.items()}
         self.members = _answers(asked, 1)
         for name in [

@@ -38,6 +38,9 @@ pub const SUBMITTER_FILE: &str = "submitter";
 /// The machine whose folder this is.
 pub const NAME_FILE: &str = "name";
 
+/// The network that the job named when the machine joined the run.
+pub const INTERFACE_FILE: &str = "interface";
+
 pub struct AgentContext {
     pub options: Options,
     pub name: Machine,

@@ -13,8 +13,8 @@ use stratum_cluster::net::{Directory, Query};
 use stratum_cluster::process::background;
 use stratum_protocol::{AssignmentId, Time};
 
-use crate::Input;
 use crate::context::AgentContext;
+use crate::{Input, arrival};
 
 /// Those that are asked may be gone, and then take long to fail.
 const MOST_AT_ONCE: usize = 4;
@@ -32,11 +32,12 @@ pub struct Discovery {
     /// How many are being asked, and when the last was.
     unanswered: usize,
     asked_at: Option<Time>,
+    has_found_the_run: bool,
 }
 
 impl Discovery {
     pub fn new(context: Arc<AgentContext>, inputs: Sender<Input>) -> Self {
-        Self { context, inputs, unanswered: 0, asked_at: None }
+        Self { context, inputs, unanswered: 0, asked_at: None, has_found_the_run: false }
     }
 
     /// Asks the process at `address`, unless another has only just been asked.
@@ -45,9 +46,10 @@ impl Discovery {
             && self.has_waited(now, if self.unanswered == 0 { POLL } else { HEARTBEAT })
         {
             (self.unanswered, self.asked_at) = (self.unanswered + 1, Some(now));
-            let (context, inputs) = (self.context.clone(), self.inputs.clone());
+            let (context, inputs, has_spoken) =
+                (self.context.clone(), self.inputs.clone(), self.has_found_the_run);
             background("discovery", move || {
-                inputs.send(Input::Discovered(query(&context, address, own))).is_ok()
+                inputs.send(Input::Discovered(query(&context, address, own, has_spoken))).is_ok()
             });
         }
     }
@@ -82,8 +84,14 @@ impl Discovery {
         }
     }
 
-    pub fn note_answer(&mut self) {
+    pub fn note_answer(&mut self, has_found_the_run: bool) {
         self.unanswered -= 1;
+        self.has_found_the_run |= has_found_the_run;
+    }
+
+    /// Whether the agent is to tell nobody of itself yet. See [`arrival`].
+    pub fn must_ask_first(&self) -> bool {
+        !self.has_found_the_run && arrival::is_new(&self.context)
     }
 
     fn has_waited(&self, now: Time, pause: Time) -> bool {
@@ -96,8 +104,16 @@ pub fn lineage(context: &AgentContext) -> Lineage {
     context.assignment().map(|it| it.subject.lineage).unwrap_or_default()
 }
 
-fn query(context: &AgentContext, address: SocketAddr, own: AssignmentId) -> Option<Discovered> {
+fn query(
+    context: &AgentContext,
+    address: SocketAddr,
+    own: AssignmentId,
+    has_spoken: bool,
+) -> Option<Discovered> {
     let directory: Directory = context.client.json(address, &Query::Directory).ok()?;
+    if arrival::is_new(context) {
+        arrival::fit_in(context, &directory, has_spoken);
+    }
     let assignment: Option<Arc<Assignment>> = if directory.assignment > own {
         context.client.json(address, &Query::Assignment).ok()?
     } else {

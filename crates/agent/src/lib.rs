@@ -3,6 +3,7 @@
 //! The loop never waits for a disk, the network or a child. If it did, a slow machine would pass for a dead one.
 //! A [`supervisor`] keeps it alive, and the one that etcd elects also runs the [`coordinator`].
 
+mod arrival;
 mod backup;
 mod checks;
 mod context;
@@ -156,7 +157,7 @@ impl Loop {
             }
             Input::Etcd => {}
             Input::Discovered(found) => {
-                self.discovery.note_answer();
+                self.discovery.note_answer(found.is_some());
                 let Some(Discovered { directory, assignment }) = found else { return };
                 self.context.update_roster(|roster| roster.merge(directory.roster.contacts()));
                 if let (Err(_), Some(address)) = (self.context.address_of(None), directory.submitter) {
@@ -415,7 +416,7 @@ impl Loop {
             let heartbeat = self.agent.heartbeat_for_coordinator(now);
             self.sender.publish(now, leader.coordinator.address, Message::Heartbeat(heartbeat));
         }
-        if self.context.etcd.state().has_lost_its_name {
+        if self.context.etcd.state().has_lost_its_name || self.discovery.must_ask_first() {
             return;
         }
         let mut listeners: Vec<_> =

@@ -44,7 +44,8 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
             let assignment = context.assignment().map_or(Default::default(), |assignment| assignment.spec.id);
             let etcd = context.etcd.state().endpoints();
             let (roster, submitter) = (lock(&context.roster).clone(), context.address_of(None).ok());
-            json_answer(&Directory { assignment, etcd, roster, submitter })
+            let interface = crate::arrival::jobs_interface(context);
+            json_answer(&Directory { assignment, etcd, roster, submitter, interface })
         }
         Query::Epoch(Wanted::FreshShard(generation, epoch, node, offset)) => {
             Ok(Box::new(Cursor::new(context.outbox.piece_of_shard(generation, epoch, node, offset)?)))

@@ -14,18 +14,21 @@ use stratum_cluster::assignment::{ASSIGNMENT_FILE, Assignment};
 use stratum_cluster::disk::{self, Folder};
 use stratum_cluster::etcd::{Identity, Participant, SUBMITTER};
 use stratum_cluster::identity::Lineage;
-use stratum_cluster::net::{Caller, Client, Contact, Interface, Reserved, Roster, Sender, Server, resolve};
+use stratum_cluster::net::{
+    Caller, Client, Contact, Interface, Reserved, Roster, Sender, Server, advertised_ip, host_in, ip_towards,
+    own_ip, resolve,
+};
 use stratum_cluster::process::{
     CAP_BYTES, Clock, Keepalive, exit_on_panic, gather, host_name, limit_self, take_precedence,
 };
 use stratum_cluster::run_folder::RunFolder;
-use stratum_job::Ports;
+use stratum_job::{Network, Ports};
 use stratum_protocol::store::{PULSE_FILE, Store};
 use stratum_protocol::{Agent, Machine, Time};
 use stratum_supply::TileCache;
 use stratum_wire::{Credentials, Listener};
 
-use crate::context::{AgentContext, NAME_FILE, ROSTER_FILE, SUBMITTER_FILE};
+use crate::context::{AgentContext, INTERFACE_FILE, NAME_FILE, ROSTER_FILE, SUBMITTER_FILE};
 use crate::discovery::Discovery;
 use crate::hold::Hold;
 use crate::leader::CoordinatorProcess;
@@ -53,7 +56,9 @@ pub struct Options {
     pub name: Option<String>,
     /// The rack that the machine stands in.
     pub rack: Option<Rack>,
-    /// The host name or address by which others reach it. Left out: the address from which `join` is reached.
+    /// The network that it trains on. Left out: the job's, or else the one by which `join` is reached.
+    pub interface: Option<Network>,
+    /// The host name or address by which others reach it. Left out: its address on that network.
     pub advertise: Option<String>,
     /// The agent's own port. Left out: the one that it last had, or else any.
     pub port: Option<u16>,
@@ -176,7 +181,7 @@ pub(crate) fn settle(
     let (name, stale_name) = choose_name(&options, &store)?;
     let mut roster: Roster = store.load(ROSTER_FILE).ok().filter(|_| !options.emulated).unwrap_or_default();
     let last_address = roster.contacts().get(&name).map(|contact| contact.address);
-    let (join_address, ip) = find_addresses(&options).map_err(|error| match last_address {
+    let (join_address, ip) = find_addresses(&options, &store).map_err(|error| match last_address {
         // The names have served this run before, so the supervisor tries again until they resolve.
         Some(_) => anyhow!("{error:#}"),
         None => error,
@@ -265,19 +270,18 @@ fn is_in_use(store: &Store<Folder>) -> bool {
 }
 
 /// The address to join, and the machine's own.
-fn find_addresses(options: &Options) -> Result<(SocketAddr, IpAddr)> {
+fn find_addresses(options: &Options, store: &Store<Folder>) -> Result<(SocketAddr, IpAddr)> {
     let join_address = resolve(&options.join).map_err(|error| {
         BadInput(format!("cannot resolve --join {}: {error}; give HOST:PORT", options.join))
     })?;
-    Ok((join_address, choose_ip(options, join_address)?))
-}
-
-fn choose_ip(options: &Options, join_address: SocketAddr) -> Result<IpAddr> {
-    let Some(host) = &options.advertise else {
-        return Interface::ip_towards(join_address).with_context(|| format!("no route to {}", options.join));
-    };
-    let ip = host.parse().or_else(|_| resolve(&format!("{host}:0")).map(|address| address.ip()));
-    Ok(ip.map_err(|error| BadInput(format!("cannot resolve --advertise {host}: {error}")))?)
+    if let Some(host) = &options.advertise {
+        return Ok((join_address, advertised_ip(host)?));
+    }
+    let interface = options.interface.clone().or_else(|| store.load(INTERFACE_FILE).ok());
+    if interface.is_none() {
+        ip_towards(join_address).with_context(|| format!("no route to {}", options.join))?;
+    }
+    Ok((join_address, own_ip(interface.as_ref(), [host_in(&options.join).into()])?))
 }
 
 /// Keeps the last port if it can, so that machines that all lose power find each other again unaided.
@@ -288,9 +292,9 @@ fn listen(
     credentials: &Credentials,
 ) -> Result<Listener> {
     if let Some(port) = options.port {
-        let listener = Listener::bind(SocketAddr::new(interface.bind_ip(), port), credentials.clone());
-        return listener.with_context(|| format!("cannot listen on port {port}"));
+        let socket = interface.listen(Some(port)).with_context(|| format!("cannot listen on port {port}"))?;
+        return Ok(Listener::on(socket, credentials.clone())?);
     }
     let reclaimed = last.and_then(|address| interface.reclaim(address.port()).ok()?.take().ok());
-    Ok(Listener::on(reclaimed.map_or_else(|| interface.reserve()?.take(), Ok)?, credentials.clone())?)
+    Ok(Listener::on(reclaimed.map_or_else(|| interface.listen(None), Ok)?, credentials.clone())?)
 }

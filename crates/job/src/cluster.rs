@@ -1,9 +1,12 @@
 //! The `[cluster]` and `[plan]` tables. Nothing here changes a bit of the result.
 
+use std::fmt;
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::str::FromStr;
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use stratum_base::{ByteRate, ByteSize, Rack};
 
@@ -64,6 +67,9 @@ pub struct ClusterSpec {
     pub replace_after_seconds: Option<u64>,
     /// The `HOST:PORT` at which `stratum train` waits for agents. Left out: any port.
     pub listen: Option<String>,
+    /// The network that machines train on. Left out: the one by which each reaches `stratum train`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub interface: Option<Network>,
     /// The ports that `stratum train` and the agents that it launches may listen on. Left out: any.
     pub ports: Option<Ports>,
     /// Whether nodes encrypt what they send to other machines. All other traffic always is. Left out: yes, unless
@@ -178,6 +184,63 @@ impl TryFrom<String> for Ports {
 impl From<Ports> for String {
     fn from(ports: Ports) -> Self {
         format!("{}-{}", ports.0.start(), ports.0.end())
+    }
+}
+
+/// One of a host's networks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Network {
+    /// By its interface, like `ib0`.
+    Interface(String),
+    /// By its addresses, like `10.20.0.0/16`, which serves where hosts name their interfaces differently.
+    Subnet(IpNet),
+}
+
+impl Network {
+    /// Whether the address `ip` of a host's `interface` is on it.
+    pub fn includes(&self, interface: &str, ip: IpAddr) -> bool {
+        match self {
+            Self::Interface(name) => name == interface,
+            Self::Subnet(subnet) => subnet.contains(&ip),
+        }
+    }
+}
+
+impl FromStr for Network {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let is_name = !text.is_empty()
+            && text.chars().all(|it| it.is_ascii_graphic() && !"/,*".contains(it))
+            && text.parse::<IpAddr>().is_err();
+        let subnet = text.parse().ok().map(Self::Subnet);
+        subnet
+            .or(is_name.then(|| Self::Interface(text.into())))
+            .ok_or(format!("\"{text}\" is no interface like \"ib0\", and no subnet like \"10.20.0.0/16\""))
+    }
+}
+
+impl fmt::Display for Network {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Interface(name) => name.fmt(f),
+            Self::Subnet(subnet) => subnet.fmt(f),
+        }
+    }
+}
+
+impl TryFrom<String> for Network {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Network> for String {
+    fn from(network: Network) -> Self {
+        network.to_string()
     }
 }
 

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-pub use cluster::{ClusterSpec, EtcdSpec, Launcher, PlanSpec, Ports, Stash};
+pub use cluster::{ClusterSpec, EtcdSpec, Launcher, Network, PlanSpec, Ports, Stash};
 pub use learning::*;
 
 /// A parsed job file. Paths have been resolved against the file's folder.

@@ -119,6 +119,7 @@ fn what_would_be_ignored_or_could_never_run_is_refused_by_name() {
         ("[training]\nepochs = 9223372036854775807", "`training.epochs` must be from 0"),
         ("[training]\nbatches_per_epoch = 90_000_000_000", "`training.batches_per_epoch` must be from 1"),
         ("[cluster]\nmachines = 4_000_000_000", "`cluster.machines` must be from 1"),
+        ("[cluster]\ninterface = \"10.20.0.1\"", "no subnet like"),
         ("[cluster]\nports = \"9000-9001\"", "`cluster.ports` is too narrow"),
         ("[cluster.etcd]\nendpoints = []", "`cluster.etcd.endpoints` must have at least one"),
         ("[cluster.etcd]\nendpoints = [\"https://a\"]\ncert = \"c.pem\"", "needs both `cert` and `key`"),

@@ -194,12 +194,6 @@ impl Site {
             || PathBuf::from(DEFAULT_SCRATCH).join(format!("stratum-{}", rustix::process::getuid().as_raw()));
         self.cluster.scratch.clone().unwrap_or_else(for_this_user)
     }
-
-    /// The submitter's host, if the job names it.
-    fn host(&self) -> Option<String> {
-        let (host, _) = self.cluster.listen.as_ref()?.rsplit_once(':')?;
-        Some(host.to_owned()).filter(|host| !["0.0.0.0", "[::]"].contains(&&**host))
-    }
 }
 
 /// How many agents a launcher starts.
@@ -254,14 +248,14 @@ impl Launch {
             }
             Launcher::Slurm => {
                 let hosts = slurm::hosts(&site.cluster)?;
+                let join = slurm::join_address(&site, &hosts)?;
                 launch.scheduled = Some(site.machines());
                 let is_known = slurm::take_place(folder);
                 for (name, host) in site.machines().into_iter().zip(hosts.clone()) {
-                    let (site, options) =
-                        (site.clone(), slurm::watchdog_options(&site.cluster, &hosts, &host));
-                    launch.keep(move |handle| {
-                        slurm::keep_agent(&site, &host, &name, options.as_slice().as_flattened(), handle)
-                    });
+                    let (site, mut options) = (site.clone(), vec!["--join".into(), join.to_string()]);
+                    options
+                        .extend(slurm::watchdog_options(&site.cluster, &hosts, &host).into_iter().flatten());
+                    launch.keep(move |handle| slurm::keep_agent(&site, &host, &name, &options, handle));
                 }
                 let folder = folder.clone();
                 launch.keep(move |handle| slurm::watch_for_suspensions(&folder, handle));

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use stratum_base::timeouts::{SCHEDULER_PATIENCE, SCHEDULER_POLL};
+use stratum_cluster::net::stated_host;
 use stratum_cluster::process::{Exit, Output, Process, executable, gather};
 use stratum_cluster::run_folder::{DISMISSED, RAY};
 use stratum_protocol::Machine;
@@ -44,7 +45,8 @@ fn start(site: &Site, machines: &[Machine]) -> Result<(Process, Receiver<Output>
         "hosts": absolute(site.folder.path(RAY))?,
         "collect_into": site.needs_collector.then(|| absolute(&site.folder.0)).transpose()?,
         "scratch": site.scratch(),
-        "host": site.host(),
+        "host": stated_host(&site.cluster),
+        "interface": site.cluster.interface,
         "port": site.address.port(),
         "ports": site.cluster.ports,
     });

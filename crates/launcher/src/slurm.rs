@@ -3,6 +3,7 @@
 //! The batch job is the user's own command, so a requeued job just resumes the run. It may get other machines,
 //! which is why each machine's store, on its own disk, has a mirror in `RUN/machines/NAME`.
 
+use std::net::SocketAddr;
 use std::process::Command;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use stratum_base::timeouts::{
 use stratum_base::{BadInput, bad_input};
 use stratum_cluster::disk;
 use stratum_cluster::events::{Event, Sign, witnessed_since};
+use stratum_cluster::net::{host_in, own_ip};
 use stratum_cluster::process::{Exit, Output, Process, executable, gather, host_name, unix_time, within};
 use stratum_cluster::run_folder::{EVENTS, RunFolder, SLURM};
 use stratum_cluster::slurm::{HOLDER, OUTLIVED, RESTARTING, Start, ask, own_start};
@@ -35,6 +37,23 @@ pub fn hosts(cluster: &ClusterSpec) -> Result<Vec<String>> {
         );
     }
     Ok(hosts)
+}
+
+/// Where agents on `hosts` call this command. No job knows which of them will run it, so `listen` only shows the network.
+pub fn join_address(Site { cluster, address, .. }: &Site, hosts: &[String]) -> Result<SocketAddr> {
+    let own_name = std::env::var("SLURMD_NODENAME").unwrap_or_else(|_| host_name());
+    // Slurm is asked only if this host's own name shows no network.
+    let known_to_slurm = |name: &String| {
+        let node = ask(Command::new("scontrol").args(["show", "node", name])).unwrap_or_default();
+        node.split_whitespace().find_map(|it| it.strip_prefix("NodeAddr=")).unwrap_or(name).to_owned()
+    };
+    let others = hosts.iter().filter(|it| **it != own_name).chain([&own_name]).take(2).map(known_to_slurm);
+    let named = cluster.listen.as_deref().map(|it| host_in(it).to_owned());
+    let ip = match address.ip().is_unspecified() {
+        true => own_ip(cluster.interface.as_ref(), named.into_iter().chain([host_name()]).chain(others))?,
+        false => address.ip(),
+    };
+    Ok(SocketAddr::new(ip, address.port()))
 }
 
 /// Keeps the agent of machine `name` running on `host`, with further `options`.
@@ -181,16 +200,16 @@ fn was_resumed_since(id: &str, since: Duration) -> bool {
 }
 
 fn step(site: &Site, host: &str, name: &Machine, options: &[String]) -> Command {
-    let join = format!("{}:{}", site.host().unwrap_or_else(host_name), site.address.port());
     let mut command = Command::new("srun");
     command
         .args(["--nodes=1", "--ntasks=1", "--overlap", "--cpu-bind=none"])
         .arg(format!("--nodelist={host}"));
-    command.arg(executable()).args(["agent", "--exit-when-done", "--join", &join, "--name", name.as_str()]);
+    command.arg(executable()).args(["agent", "--exit-when-done", "--name", name.as_str()]);
     command.arg("--credentials").arg(site.credentials()).arg("--dir").arg(site.scratch().join(name.as_str()));
     command.arg("--mirror").arg(site.folder.machine(name.as_str())).args(options);
     command.arg(format!("--command={}", site.command));
     command.args(site.cluster.ports.clone().map(|ports| format!("--ports={}", String::from(ports))));
+    command.args(site.cluster.interface.as_ref().map(|network| format!("--interface={network}")));
     apart(command)
 }
 

@@ -33,10 +33,11 @@ pub(crate) fn free_bytes() -> Option<u64> {
 
 /// The least from our own group up. A container's limit is at the root, but Slurm's is on the job's group.
 fn least_free_bytes(mount: &Path, membership: &str) -> Option<u64> {
-    let own_groups = membership.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
-        ("", group) => Some((&V2, group)),
-        (controllers, group) => controllers.split(',').any(|it| it == "memory").then_some((&V1, group)),
-    });
+    let own_groups =
+        membership.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
+            ("", group) => Some((&V2, group)),
+            (controllers, group) => controllers.split(',').any(|it| it == "memory").then_some((&V1, group)),
+        });
     let free = own_groups.flat_map(|(version, group)| {
         Path::new(group).ancestors().filter_map(|it| version.free_bytes(&mount.join(version.folder).join(it)))
     });
@@ -49,7 +50,8 @@ impl Version {
         let number = |name: &str| read(name).trim().parse::<u64>().ok();
         let limit = self.limits.iter().filter_map(|name| number(name)).min()?;
         let stat = read("memory.stat");
-        let caches = stat.lines().filter_map(|it| it.split_once(' ')).filter(|it| self.caches.contains(&it.0));
+        let caches =
+            stat.lines().filter_map(|it| it.split_once(' ')).filter(|it| self.caches.contains(&it.0));
         let cached: u64 = caches.filter_map(|(_, bytes)| bytes.parse::<u64>().ok()).sum();
         Some(limit.saturating_sub(number(self.usage).unwrap_or(0).saturating_sub(cached)))
     }

@@ -9,8 +9,7 @@ use stratum_base::timeouts::{RECONNECT, REPLACE_AFTER, SILENCE};
 use stratum_base::{Rack, Refused};
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::events::Event;
-use stratum_cluster::net::{Directory, Query};
-use stratum_cluster::process::host_name;
+use stratum_cluster::net::{Directory, Query, public_address};
 use stratum_cluster::run_folder::{CREDENTIALS, ROSTER, RunFolder};
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
@@ -89,7 +88,8 @@ impl Session<'_> {
         let had_roster = self.folder.path(ROSTER).exists();
         self.launch(job, &[])?;
         if job.cluster.launcher == Launcher::Manual {
-            let (credentials, address) = (self.folder.path(CREDENTIALS), self.public_address());
+            let (credentials, address) =
+                (self.folder.path(CREDENTIALS), public_address(&job.cluster, self.contact.address));
             self.user.note(format!(
                 "on each machine, copy {} and run: stratum agent --join {address} --credentials COPY --dir FOLDER",
                 credentials.display()
@@ -268,15 +268,6 @@ impl Session<'_> {
             theirs.plan.unsaved_epochs = planned.plan.unsaved_epochs;
         }
         Ok(Some(theirs))
-    }
-
-    /// The address to give agents that start elsewhere.
-    pub fn public_address(&self) -> String {
-        if self.contact.address.ip().is_unspecified() {
-            format!("{}:{}", host_name(), self.contact.address.port())
-        } else {
-            self.contact.address.to_string()
-        }
     }
 
     fn await_machines(&mut self, count: usize) -> Result<()> {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Cursor, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
@@ -27,7 +27,8 @@ use stratum_cluster::events::{self, Log};
 use stratum_cluster::identity::Lineage;
 use stratum_cluster::net::{
     Answer, Caller, Client, Contact, Directory, Follow, Interface, MemberAddresses, Message, PortWatch,
-    Query, Received, Roster, Sender, Server, ShardFile, Status, bytes_answer, json_answer, resolve,
+    Query, Received, Roster, Sender, Server, ShardFile, Status, bytes_answer, ip_towards, json_answer,
+    listening_address,
 };
 use stratum_cluster::process::unix_time;
 use stratum_cluster::process::{Clock, background, gather, location};
@@ -185,7 +186,8 @@ impl<'a> Session<'a> {
         let (filed, state) = (folder.assignment()?, folder.state()?);
         let filed_id = filed.as_ref().map(|it| it.spec.id).unwrap_or_default();
         let restorer = Restorer::new(job, !roster.contacts().is_empty(), filed_id);
-        let directory = Directory { roster, ..Directory::default() };
+        let directory =
+            Directory { roster, interface: job.cluster.interface.clone(), ..Directory::default() };
         let offer = Arc::new(Mutex::new(Offer { directory, ..Offer::default() }));
         let (contact, (deliver, received), offered) =
             (Contact::new(listener.local_addr()), mpsc::sync_channel(MOST_UNREAD), offer.clone());
@@ -430,8 +432,7 @@ impl<'a> Session<'a> {
         if self.etcd.is_none() {
             let agent = self.statuses.keys().next().context("no machine of the run answers")?;
             let ip = Some(self.contact.address.ip()).filter(|ip| !ip.is_unspecified());
-            let ip =
-                ip.map_or_else(|| Interface::ip_towards(self.address_of(agent)?).context("no route"), Ok)?;
+            let ip = ip.map_or_else(|| ip_towards(self.address_of(agent)?).context("no route"), Ok)?;
             let (contact, credentials) = (self.contact, self.credentials.clone());
             let me = Identity { name: SUBMITTER.into(), contact, credentials, dir: self.folder.path(ETCD) };
             self.etcd = Some(Participant::start(me, &Interface { ip, ports: self.ports.clone() }, || ())?);
@@ -861,26 +862,11 @@ fn emulate_one(launch: &mut Launch, job: &Job, folder: &RunFolder, address: Sock
 }
 
 fn listen(cluster: &ClusterSpec, credentials: &Credentials) -> Result<Listener> {
-    let named = |address| {
-        resolve(address).map_err(|error| BadInput(format!("`cluster.listen` is no HOST:PORT here: {error}")))
-    };
-    let (ip, port): (IpAddr, _) = match (cluster.launcher, &cluster.listen) {
-        (Launcher::Local, _) => (Ipv4Addr::LOCALHOST.into(), None),
-        (_, None) => (Ipv4Addr::UNSPECIFIED.into(), None),
-        (_, Some(address)) => named(address).map(|address| (address.ip(), Some(address.port())))?,
-    };
-    // A host's own name often stands for loopback, so only a literal loopback address means loopback alone.
-    let literal = cluster
-        .listen
-        .as_ref()
-        .is_none_or(|address| address.parse::<SocketAddr>().is_ok() || address.starts_with("localhost:"));
-    let ip = if ip.is_loopback() && !literal { Ipv4Addr::UNSPECIFIED.into() } else { ip };
-    let interface = Interface { ip, ports: cluster.ports.clone() };
-    match port {
-        Some(port) => Listener::bind((interface.bind_ip(), port).into(), credentials.clone())
-            .with_context(|| format!("cannot listen on port {port}")),
-        None => Ok(Listener::on(interface.reserve()?.take()?, credentials.clone())?),
-    }
+    let (ip, port) = listening_address(cluster)?;
+    let socket = Interface { ip, ports: cluster.ports.clone() }.listen(port);
+    let socket = socket
+        .with_context(|| port.map_or("cannot listen".into(), |it| format!("cannot listen on port {it}")));
+    Ok(Listener::on(socket?, credentials.clone())?)
 }
 
 fn answer(offer: &Mutex<Offer>, dataset: &Source, query: Query) -> io::Result<Answer> {

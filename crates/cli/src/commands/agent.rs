@@ -10,7 +10,7 @@ use stratum_agent::supervisor::{Ending, supervise};
 use stratum_agent::watchdog::watch;
 use stratum_base::{Rack, say};
 use stratum_cluster::held;
-use stratum_job::Ports;
+use stratum_job::{Network, Ports};
 
 use crate::arguments::folder;
 use crate::signals::notice_and_stop;
@@ -52,8 +52,11 @@ pub struct Args {
     /// Slurm's topology]
     #[arg(long, value_name = "NAME")]
     rack: Option<Rack>,
-    /// The name or address by which other machines reach this one [default: the one facing --join]
-    #[arg(long, value_name = "HOST")]
+    /// The network to train on, like ib0 or 10.20.0.0/16 [default: the job's `interface`, or the one facing --join]
+    #[arg(long, value_name = "NAME|SUBNET")]
+    interface: Option<Network>,
+    /// The name or address by which other machines reach this one, as behind NAT [default: its own on that network]
+    #[arg(long, value_name = "HOST", conflicts_with = "interface")]
     advertise: Option<String>,
     /// The agent's own port, for `--join` of other commands [default: the highest free one of --ports]
     #[arg(long)]
@@ -80,7 +83,7 @@ pub struct Args {
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
-    let Args { name, rack, advertise, port, ports, exit_when_done, .. } = args;
+    let Args { name, rack, interface, advertise, port, ports, exit_when_done, .. } = args;
     let (Some(join), Some(credentials), Some(dir)) = (args.join, args.credentials, args.dir) else {
         let options: Options = serde_json::from_str(&args.supervised.unwrap_or_default())?;
         let [notice, stop] = if options.takes_notice() { notice_and_stop()? } else { Default::default() };
@@ -100,6 +103,7 @@ pub fn run(args: Args) -> Result<()> {
         hold: args.hold,
         name,
         rack: rack.or_else(stratum_cluster::slurm::rack),
+        interface,
         advertise,
         port,
         ports,

@@ -78,6 +78,7 @@ fn warn_of_unused(Job { cluster, .. }: &Job) {
         ("sbatch", !cluster.sbatch.is_empty()),
         ("scratch", cluster.scratch.is_some()),
         ("listen", cluster.listen.is_some()),
+        ("interface", cluster.interface.is_some()),
     ];
     for (key, _) in given.into_iter().filter(|&(_, is_given)| is_given && cluster.launcher == Launcher::Local)
     {

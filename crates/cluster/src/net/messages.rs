@@ -105,6 +105,9 @@ pub struct Directory {
     /// Where an agent last knew the submitter to listen.
     #[serde(default)]
     pub submitter: Option<SocketAddr>,
+    /// The network that the job names.
+    #[serde(default)]
+    pub interface: Option<stratum_job::Network>,
 }
 
 /// A running process.

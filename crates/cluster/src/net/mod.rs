@@ -2,6 +2,7 @@
 //!
 //! A *message* goes one way, holds its sender's whole state, and is repeated as a heartbeat. A *query* gets an answer.
 
+mod address;
 mod messages;
 mod port_watch;
 mod ports;
@@ -13,9 +14,10 @@ mod server;
 mod stores;
 mod turns;
 
+pub use self::address::*;
 pub use self::messages::*;
 pub use self::port_watch::PortWatch;
-pub use self::ports::{Interface, Reserved, resolve};
+pub use self::ports::{Interface, Reserved};
 pub use self::query::{Answer, Client, CountTask, Query, ShardFile, bytes_answer, json_answer};
 pub use self::roster::{Contact, Roster};
 pub use self::sender::Sender;

@@ -1,19 +1,16 @@
-//! Choosing addresses and ports without racing other runs on the same host.
+//! Choosing ports without racing other runs on the same host.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 use stratum_job::Ports;
 
+use super::address::any_like;
+
 /// The kernel gives these to no outgoing connection, so one that a machine had is still free when it comes back.
 const QUIET_PORTS: std::ops::Range<u16> = 20_000..32_000;
-
-/// The first address of `HOST:PORT`, IPv4 if it has one.
-pub fn resolve(address: &str) -> io::Result<SocketAddr> {
-    address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(ErrorKind::NotFound.into())
-}
 
 /// How a machine is reached.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,7 +47,7 @@ impl Reserved {
 
     /// Listens at `bind`, which another process has reserved.
     pub fn borrow(bind: SocketAddr) -> io::Result<TcpListener> {
-        let socket = Socket::new(Domain::for_address(bind), Type::STREAM, None)?;
+        let socket = socket_for(bind)?;
         socket.set_reuse_address(true)?;
         socket.set_reuse_port(true)?;
         socket.bind(&bind.into())?;
@@ -60,16 +57,20 @@ impl Reserved {
 }
 
 impl Interface {
-    /// The address of this machine from which `peer` is reached. No packet is sent.
-    pub fn ip_towards(peer: SocketAddr) -> io::Result<IpAddr> {
-        let socket = UdpSocket::bind((any_like(peer.ip()), 0))?;
-        socket.connect(peer)?;
-        Ok(socket.local_addr()?.ip())
-    }
-
     /// What to listen on: loopback only for a local run, and else every address, as NAT and tunnels need.
     pub fn bind_ip(&self) -> IpAddr {
         if self.ip.is_loopback() { self.ip } else { any_like(self.ip) }
+    }
+
+    /// Listens on `port`, or with none, on a free one.
+    pub fn listen(&self, port: Option<u16>) -> io::Result<TcpListener> {
+        let Some(port) = port else { return self.reserve()?.take() };
+        let bind = SocketAddr::new(self.bind_ip(), port);
+        let socket = socket_for(bind)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&bind.into())?;
+        socket.listen(1)?;
+        Ok(socket.into())
     }
 
     /// Reserves a free port. In a range it is the highest, since nodes take theirs from the lowest up.
@@ -95,7 +96,7 @@ impl Interface {
 
     fn reserve_port(&self, port: u16, is_ours: bool) -> io::Result<Reserved> {
         let wanted = SocketAddr::new(self.bind_ip(), port);
-        let socket = Socket::new(Domain::for_address(wanted), Type::STREAM, None)?;
+        let socket = socket_for(wanted)?;
         socket.set_reuse_address(is_ours)?;
         socket.bind(&wanted.into())?;
         socket.set_reuse_address(false)?;
@@ -114,12 +115,19 @@ impl Interface {
     }
 }
 
-fn any_like(ip: IpAddr) -> IpAddr {
-    if ip.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+/// One for IPv6 takes calls in IPv4 too, whatever the host's `bindv6only` says.
+fn socket_for(bind: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(bind), Type::STREAM, None)?;
+    if bind.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    Ok(socket)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv4Addr;
+
     use super::*;
 
     #[test]

@@ -71,7 +71,7 @@ where
         match serde_json::from_slice::<Option<Caller>>(greeting) {
             Ok(Some(mut caller)) => {
                 if let (true, Ok(from)) = (caller.contact.address.ip().is_unspecified(), link.peer_addr()) {
-                    caller.contact.address.set_ip(from.ip());
+                    caller.contact.address.set_ip(from.ip().to_canonical());
                 }
                 lock(&self.newest).insert(caller.contact, number);
                 background("receiver", move || self.receive(&link, Arc::new(caller), number));

@@ -48,6 +48,30 @@ def test_no_new_etcd_is_advised_while_a_firewall_parts_its_living_members(isolat
     assert not any("--new-etcd" in it["reason"] for it in site.run.events("stalled"))
 
 
+@needs_nftables
+def test_nor_is_it_when_a_machine_without_a_member_is_lost_as_well(isolated):
+    site = Site(lab := isolated)
+    site.agents["d"] = spare = site.join("d", site.address)
+    spare.wait_for("it had joined", lambda: site.underway.pids("agent", machine="d"))
+    kill_with_descendants(spare.pid)
+    words = [it for pid in site.underway.pids("etcd") for it in psutil.Process(pid).cmdline()]
+    drop_calls_to(lab, [it for it in words if it.startswith("--listen-peer-urls")])
+    stall = site.await_need("etcd has no quorum")
+    assert stall["remedies"] == [{"kind": "connect_etcd", "machines": ["a", "b", "c"]}]
+
+
+def test_frozen_machines_are_not_to_be_named_as_gone_until_they_have_ended(lab):
+    site = Site(lab)
+    for name in "bc":
+        supervisor = psutil.Process(site.agents[name].pid)
+        for process in (supervisor, *supervisor.children(recursive=True)):
+            process.suspend()
+    assert site.await_need("etcd has no quorum")["remedies"][0]["kind"] == "connect_etcd"
+    for name in "bc":
+        kill_with_descendants(site.agents[name].pid)
+    site.await_need("--new-etcd")
+
+
 def test_it_is_advised_if_only_two_of_five_members_are_left_and_the_rest_named_as_gone(lab):
     underway, names = Underway(lab, job := job_by_hand(lab, 8)), "abcdefgh"
     agents = dict(zip(names, join(lab, job, underway.train, names), strict=True))

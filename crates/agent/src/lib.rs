@@ -380,6 +380,7 @@ impl Loop {
         (state.is_unled, state.is_waiting) = (self.agent.is_unled(now), self.agent.waits_for_a_machine());
         self.leader.clone_from(&state.leader);
         self.agent.on_etcd_members(state.member_runs, state.is_changing(&context.name));
+        self.agent.on_etcd_voters(state.fellow_voters());
         state.complaints.drain(..).for_each(|complaint| self.complain(complaint));
         if state.renewals == self.renewed.0 {
             return None;

@@ -199,6 +199,9 @@ pub struct Heartbeat {
     pub stays_for: Epoch,
     /// Whether its member of etcd is running, if it has one.
     pub etcd_member: Option<bool>,
+    /// If it has all that it needs to vote there: the machines that do, as far as it knows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub etcd_voters: Vec<Machine>,
     /// Whether, as far as it knows, a member of etcd has yet to be replaced or to catch up.
     pub etcd_is_changing: bool,
     /// How far its nodes are in the generation of `run`.

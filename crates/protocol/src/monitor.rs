@@ -68,6 +68,8 @@ pub struct Monitor {
     /// The submitter's host, if it can tell.
     location: Option<Location>,
     detector: FailureDetector,
+    /// The machines that are not heard, and whose agents' ports take calls.
+    listening: BTreeSet<Machine>,
     commit_log: CommitLog,
     /// The record that each machine was last found to lack, and the one that it has next.
     gaps: BTreeMap<Machine, (Epoch, Record)>,
@@ -181,6 +183,11 @@ impl Monitor {
     /// Takes in since when nodes' ports, which once answered the submitter, have not.
     pub fn on_calls(&mut self, unanswered: BTreeMap<SocketAddr, Time>) {
         self.detector.unanswered = unanswered;
+    }
+
+    /// Takes in which machines that are not heard have an agent that still takes calls.
+    pub fn on_listening(&mut self, machines: BTreeSet<Machine>) {
+        self.listening = machines;
     }
 
     /// Takes in where the nodes last were, for as long as no coordinator says.
@@ -411,7 +418,29 @@ impl Monitor {
 
     /// What holds the run up that only the coordinator can see.
     fn obstacle(&self) -> Option<Stall> {
-        self.run.as_ref()?.obstacle.clone()
+        let obstacle = self.run.as_ref()?.obstacle.clone()?;
+        let remedies = obstacle.remedies.into_iter().map(|it| it.sparing(|it| self.is_alive(it))).collect();
+        Some(Stall { remedies, ..obstacle })
+    }
+
+    /// Whether it would be wrong to give a machine up. One that is heard may have to be, for the sake of its disk.
+    fn is_alive(&self, machine: &Machine) -> bool {
+        let can_read = |it: &Heartbeat| !it.stored.is_partial && it.stored.unreadable.is_empty();
+        // The coordinator may have yet to hear that it is back.
+        self.listening.contains(machine)
+            || (self.detector.get(machine).is_some_and(can_read) && !self.detector.has_just_returned(machine))
+    }
+
+    /// The machines that are alive with a vote in the bundled etcd, if they are a quorum by the list of any of them.
+    fn living_quorum(&self) -> Option<Vec<Machine>> {
+        let can_vote = |machine: &&Machine| {
+            self.listening.contains(machine)
+                || self.detector.get(machine).is_some_and(|it| !it.etcd_voters.is_empty())
+        };
+        self.detector.present().find_map(|(_, it)| {
+            let living = BTreeSet::from_iter(it.etcd_voters.iter().filter(can_vote).cloned());
+            (2 * living.len() > it.etcd_voters.len()).then(|| Vec::from_iter(living))
+        })
     }
 
     /// Whether the user knows that the present generation runs.
@@ -606,18 +635,14 @@ impl Monitor {
             && now >= self.born + patience
         {
             let silent = self.spec.silent(self.detector.known(), |it| self.detector.get(it).is_some());
-            let members = self.detector.present().filter(|(_, it)| it.etcd_member == Some(true));
-            let members = Vec::from_iter(members.map(|(machine, _)| machine.clone()));
-            // Three are most of the largest etcd. With two machines, the submitter is the third member. Those that
-            // are gone count, since an etcd with no quorum cannot have dropped their members.
-            let are_most = members.len() >= (self.detector.present().count() + silent.len()).clamp(2, 3);
-            if are_most && silent.iter().all(|it| self.spec.is_gone(it)) {
-                return Some(Remedy::ConnectEtcd { machines: members });
+            if let Some(machines) = self.living_quorum() {
+                return Some(Remedy::ConnectEtcd { machines });
             }
             let emptied =
                 self.detector.present().filter(|(machine, it)| self.spec.is_emptied(machine, it)).count();
             let gone = if silent.len() + emptied >= self.fewest_slots() { silent } else { Vec::new() };
-            return Some(if self.spec.site_etcd { Remedy::RestoreEtcd } else { Remedy::NewEtcd { gone } });
+            let remedy = if self.spec.site_etcd { Remedy::RestoreEtcd } else { Remedy::NewEtcd { gone } };
+            return Some(remedy.sparing(|it| self.is_alive(it)));
         }
         // Nothing tells machines that are lost from those that go on beyond a cut, so the very first report says so.
         let known =
@@ -792,6 +817,7 @@ impl Monitor {
 fn forget_assignment(heartbeat: &mut Heartbeat) {
     (heartbeat.run, heartbeat.failures, heartbeat.silences, heartbeat.etcd_member) = Default::default();
     heartbeat.crawling.clear();
+    heartbeat.etcd_voters.clear();
 }
 
 #[test]

@@ -16,7 +16,12 @@ pub enum Remedy {
     RestoreEtcd,
     /// Let the members of the bundled etcd reach each other.
     ConnectEtcd {
-        /// The machines on which they run.
+        /// The machines that are alive with a member. They are a quorum.
+        machines: Vec<Machine>,
+    },
+    /// Let the run hear machines that it would otherwise have to give up.
+    ConnectMachines {
+        /// Their agents are alive.
         machines: Vec<Machine>,
     },
     /// `stratum train --new-etcd`.
@@ -55,6 +60,17 @@ pub enum Remedy {
     RedoLostEpochs,
 }
 
+impl Remedy {
+    /// The same, unless it would have the user name a machine as gone that `is_alive`.
+    pub fn sparing(self, is_alive: impl Fn(&Machine) -> bool) -> Self {
+        let (Self::NewEtcd { gone } | Self::GiveUp { gone } | Self::RuleOutSplit { gone }) = &self else {
+            return self;
+        };
+        let machines = Vec::from_iter(gone.iter().filter(|it| is_alive(it)).cloned());
+        if machines.is_empty() { self } else { Self::ConnectMachines { machines } }
+    }
+}
+
 /// The option that names `machines` as gone, after a space, or nothing if there are none.
 fn gone_option(machines: &[Machine]) -> String {
     let names = Vec::from_iter(machines.iter().map(Machine::as_str)).join(",");
@@ -68,8 +84,14 @@ impl fmt::Display for Remedy {
             Self::RestoreEtcd => write!(f, "etcd has no quorum. The run goes on when it is back, even empty"),
             Self::ConnectEtcd { machines } => write!(
                 f,
-                "etcd has no quorum, though every machine answers and its members run on {}. Let those machines reach \
-                 each other on all of the run's ports, and the run goes on by itself",
+                "etcd has no quorum, though enough of its machines are alive: {}. Let those reach each other and this \
+                 host on all of the run's ports, and mend what their agents report. The run then goes on by itself",
+                listed(machines)
+            ),
+            Self::ConnectMachines { machines } => write!(
+                f,
+                "The run misses {}, where an agent still takes this host's calls. Mend the network between the \
+                 machines, or wake that agent if it is frozen. To go on without it, end it first",
                 listed(machines)
             ),
             Self::NewEtcd { gone } => {
@@ -122,5 +144,21 @@ impl fmt::Display for Remedy {
                 "Only if they are gone for good: `stratum train {REDO}` goes back to the newest good one and computes the rest again"
             ),
         }
+    }
+}
+
+#[test]
+fn no_machine_that_is_alive_is_to_be_named_as_gone() {
+    let gone = || vec!["a".into(), "b".into()];
+    for remedy in [
+        Remedy::NewEtcd { gone: gone() },
+        Remedy::GiveUp { gone: gone() },
+        Remedy::RuleOutSplit { gone: gone() },
+    ] {
+        assert_eq!(remedy.clone().sparing(|_| false), remedy);
+        assert_eq!(
+            remedy.sparing(|it| it.as_str() == "b"),
+            Remedy::ConnectMachines { machines: vec!["b".into()] }
+        );
     }
 }

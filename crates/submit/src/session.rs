@@ -26,9 +26,9 @@ use stratum_cluster::etcd::{self, Identity, Participant, SUBMITTER};
 use stratum_cluster::events::{self, Log};
 use stratum_cluster::identity::Lineage;
 use stratum_cluster::net::{
-    Answer, Caller, Client, Contact, Directory, Follow, Interface, MemberAddresses, Message, PortWatch,
-    Query, Received, Roster, Sender, Server, ShardFile, Status, bytes_answer, ip_towards, json_answer,
-    listening_address,
+    AgentWatch, Answer, Caller, Client, Contact, Directory, Follow, Interface, MemberAddresses, Message,
+    PortWatch, Query, Received, Roster, Sender, Server, ShardFile, Status, bytes_answer, ip_towards,
+    json_answer, listening_address,
 };
 use stratum_cluster::process::unix_time;
 use stratum_cluster::process::{Clock, background, gather, location};
@@ -121,6 +121,7 @@ pub struct Session<'a> {
     cut_off: Option<CutOff>,
     pub(crate) attrition: Attrition,
     port_watch: PortWatch,
+    agent_watch: AgentWatch,
     /// When the command's own work was last looked at.
     looked_at: Time,
     /// What they also carry of lost machines and epochs.
@@ -219,6 +220,7 @@ impl<'a> Session<'a> {
             cut_off: (job.cluster.launcher == Launcher::Slurm).then(CutOff::default),
             attrition: Attrition::default(),
             port_watch: PortWatch::default(),
+            agent_watch: AgentWatch::default(),
             looked_at: Time::ZERO,
             losses,
             split: Split::default(),
@@ -565,6 +567,7 @@ impl<'a> Session<'a> {
         let Some(monitor) = &mut self.monitor else { return Ok(Vec::new()) };
         self.recall.serve(now, monitor, &self.client, &lock(&self.offer).directory.roster);
         self.port_watch.serve_submitter(now, monitor, &self.statuses);
+        self.agent_watch.serve(now, monitor, &lock(&self.offer).directory.roster, &self.statuses);
         let events = monitor.poll(now);
         let ending = events.iter().find(|event| matches!(event, Event::Finished(_) | Event::Failed(_)));
         self.ending = ending.cloned().or(self.ending.take());

@@ -161,6 +161,10 @@ impl Runner<'_> {
             .position(|founder| *founder == (me.name.clone(), self.shared.folder_id, self.shared.addresses));
         // Until etcd has listed its members, their ids are unknown. A founder with no data has then promised nothing.
         let place = place.filter(|_| members.iter().all(|member| member.id.is_empty()) && !self.has_data());
+        let own_url = url(self.ports[0].address);
+        let has_its_vote = members.iter().any(|member| member.peer_url == own_url)
+            && (self.running.is_some() || place.is_some() || self.has_data());
+        lock(&self.shared.state).has_its_vote = has_its_vote;
         if self.running.is_some() {
             self.watch(now, members)?;
         } else if let Some(place) = place {

@@ -134,6 +134,8 @@ pub struct State {
     member_pid: Option<u32>,
     /// Whether that member runs, if there should be one.
     pub member_runs: Option<bool>,
+    /// Whether this host is where its member is expected, with that member's data or as a founder that needs none.
+    has_its_vote: bool,
     /// Trouble that the user has yet to be told of.
     pub complaints: Vec<String>,
 }
@@ -143,6 +145,13 @@ impl State {
     pub fn endpoints(&self) -> Vec<SocketAddr> {
         let voters = self.members.iter().filter(|member| !member.is_learner);
         voters.filter_map(|member| address_in(member.client_url.as_ref()?)).collect()
+    }
+
+    /// The machines that vote, if this one can. A member that keeps ending may have damaged data, and does not count.
+    pub fn fellow_voters(&self) -> Vec<Machine> {
+        let can_vote = self.has_its_vote && self.member_runs != Some(false);
+        let voters = self.members.iter().filter(|member| can_vote && !member.is_learner);
+        voters.filter_map(|member| member.name.clone()).collect()
     }
 
     /// Whether a member has yet to be replaced or to catch up, such as that of this host, which is called `own`.

@@ -3,6 +3,7 @@
 //! A *message* goes one way, holds its sender's whole state, and is repeated as a heartbeat. A *query* gets an answer.
 
 mod address;
+mod agent_watch;
 mod messages;
 mod port_watch;
 mod ports;
@@ -15,6 +16,7 @@ mod stores;
 mod turns;
 
 pub use self::address::*;
+pub use self::agent_watch::AgentWatch;
 pub use self::messages::*;
 pub use self::port_watch::PortWatch;
 pub use self::ports::{Interface, Reserved};

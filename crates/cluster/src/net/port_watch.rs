@@ -15,7 +15,7 @@ use stratum_protocol::{Heartbeat, Machine, NodesState, Part, Time};
 
 use super::Status;
 
-const MOST_AT_ONCE: usize = 128;
+pub(super) const MOST_AT_ONCE: usize = 128;
 
 /// A node that does not run leaves its callers in the kernel's queue, which may hold as few as 128.
 const MOST_LEFT_WAITING: u32 = 100;
@@ -93,7 +93,7 @@ impl PortWatch {
 }
 
 /// Begins a connection on which nothing is ever sent. The kernel answers it, however busy the node is.
-fn call(address: SocketAddr) -> io::Result<Socket> {
+pub(super) fn call(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_linger(Some(Duration::ZERO))?;
     match socket.connect(&address.into()) {

@@ -123,6 +123,7 @@ pub struct Agent {
     /// The pieces of epochs that it has fetched since the run last got anywhere. To fetch one again is no progress.
     fetched: BTreeSet<(Epoch, usize)>,
     etcd_member: Option<bool>,
+    etcd_voters: Vec<Machine>,
     etcd_is_changing: bool,
     /// The machines that it waits for an answer from, and since when.
     awaited: Vec<(Machine, Time)>,
@@ -169,6 +170,7 @@ impl Agent {
             served_at: None,
             fetched: BTreeSet::new(),
             etcd_member: None,
+            etcd_voters: Vec::new(),
             etcd_is_changing: false,
             awaited: Vec::new(),
             notice: None,
@@ -528,6 +530,11 @@ impl Agent {
         (self.etcd_member, self.etcd_is_changing) = (is_running, is_changing);
     }
 
+    /// See [`Heartbeat::etcd_voters`].
+    pub fn on_etcd_voters(&mut self, voters: Vec<Machine>) {
+        self.etcd_voters = voters;
+    }
+
     /// Asks how long each machine from which a new epoch is being fetched has left a query unanswered.
     pub fn watch_sources(&mut self, now: Time, silence_of: impl Fn(&Machine) -> Duration) {
         let writers = self.current_directive(now).into_iter().flat_map(|it| &it.tasks.fetch);
@@ -719,6 +726,7 @@ impl Agent {
             is_leaving: self.is_leaving(),
             stays_for: self.stays_for(now),
             etcd_member: self.etcd_member,
+            etcd_voters: self.etcd_voters.clone(),
             etcd_is_changing: self.etcd_is_changing,
             nodes: self.nodes_state(),
             addresses: self.nodes.addresses(),

@@ -185,6 +185,12 @@ impl Monitor {
         self.detector.unanswered = unanswered;
     }
 
+    /// Whether `machine` is late while the run does not train, so that a stall may soon advise giving it up.
+    pub fn misses(&self, machine: &Machine) -> bool {
+        self.detector.unheard_for(machine) >= LATE
+            && (self.is_troubled() || !matches!(self.phase(), Phase::Running { .. }))
+    }
+
     /// Takes in which machines that are not heard have an agent that still takes calls.
     pub fn on_listening(&mut self, machines: BTreeSet<Machine>) {
         self.listening = machines;

@@ -567,7 +567,7 @@ impl<'a> Session<'a> {
         let Some(monitor) = &mut self.monitor else { return Ok(Vec::new()) };
         self.recall.serve(now, monitor, &self.client, &lock(&self.offer).directory.roster);
         self.port_watch.serve_submitter(now, monitor, &self.statuses);
-        self.agent_watch.serve(now, monitor, &lock(&self.offer).directory.roster, &self.statuses);
+        self.agent_watch.serve(now, monitor, &lock(&self.offer).directory.roster);
         let events = monitor.poll(now);
         let ending = events.iter().find(|event| matches!(event, Event::Finished(_) | Event::Failed(_)));
         self.ending = ending.cloned().or(self.ending.take());

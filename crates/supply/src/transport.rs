@@ -112,7 +112,9 @@ impl HttpService for Watched {
                 Err(_) => {}
             }
         };
-        let fault = Fault { what: format!("{server}: {what}"), stood_still: moved.at().elapsed() };
+        // An upload may have been moving unseen for the rest of the time.
+        let stood_still = moved.at().elapsed().min(STANDSTILL);
+        let fault = Fault { what: format!("{server}: {what}"), stood_still };
         Err(HttpError::new(HttpErrorKind::Unknown, fault))
     }
 }
@@ -247,9 +249,13 @@ mod tests {
 
     /// The body or the reason that a request ends with, and after how many simulated seconds.
     fn outcome(answers: &[Answer]) -> (Result<Bytes, String>, u64) {
+        outcome_of_upload(0, answers)
+    }
+
+    fn outcome_of_upload(bytes: usize, answers: &[Answer]) -> (Result<Bytes, String>, u64) {
         let client = Watched(HttpClient::new(Server(VecDeque::from(answers.to_vec()).into())));
         let once =
-            async || client.call(HttpRequest::new(Bytes::new().into())).await?.into_body().bytes().await;
+            async || client.call(HttpRequest::new(vec![0; bytes].into())).await?.into_body().bytes().await;
         let request = async || once().await.map_err(|it| Error::Generic { store: "S3", source: it.into() });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
         runtime.expect("it needs nothing").block_on(async {
@@ -268,6 +274,14 @@ mod tests {
         for fault in [Answer::Cut, Answer::Never, Answer::Whole(503, ""), Answer::Whole(429, "")] {
             assert_eq!(outcome(&[fault, Answer::Whole(200, "all")]).0, Ok("all".into()), "{fault:?}");
             assert!(matches!(outcome(&[fault]), (Err(_), 35..1000)), "{fault:?}");
+        }
+    }
+
+    #[test]
+    fn an_unanswered_upload_of_any_size_is_sent_once_more() {
+        for bytes in [200 << 10, 5 << 20, 20 << 20] {
+            assert_eq!(outcome_of_upload(bytes, &[Answer::Never, Answer::Whole(200, "")]).0, Ok("".into()));
+            assert!(matches!(outcome_of_upload(bytes, &[Answer::Never]), (Err(_), 60..600)));
         }
     }
 

@@ -285,6 +285,25 @@ def test_an_ogbn_folder_is_used_whole(lab):
         assert stratum.Dataset.from_ogb(folder, lab.fresh("dataset")).meta["weighted"]
 
 
+@pytest.mark.parametrize("name", ["ogbn_products", "ogbn_arxiv"])
+def test_a_split_of_vertices_may_be_in_torchs_file(lab, name):
+    """The name decides whether edges get their reverses."""
+    torch = pytest.importorskip("torch")
+    folder = graphs.write_ogb(graphs.directed(), lab.fresh("ogb") / name)
+    expected, split = stratum.Dataset.from_ogb(folder, lab.fresh("dataset")), folder / "split/time"
+    files = list(split.iterdir())
+    lists = {it.name.split(".")[0]: np.loadtxt(it, np.int64) for it in files}
+    torch.save(lists | {"test": torch.tensor(lists["test"])}, split / "split_dict.pt")
+    assert "not its split_dict.pt" in lab.stratum("import", folder, lab.fresh("dataset")).stderr
+    for file in files:
+        file.unlink()
+    assert stratum.Dataset.from_ogb(folder, lab.fresh("dataset")).meta == expected.meta
+    assert "split_dict.pt, one of torch's files" in refused(lab, folder)
+    torch.save(lists | {"valid": np.ones(9, bool)}, split / "split_dict.pt")
+    with pytest.raises(stratum.BadInputError, match="no list of vertices under 'valid'"):
+        stratum.Dataset.from_ogb(folder, lab.fresh("dataset"))
+
+
 class Pointer:
     def __reduce__(self):
         return np.ndarray, ((1,), "O", struct.pack("<Q", 0x4141_4141_4140))

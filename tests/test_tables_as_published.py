@@ -1,6 +1,7 @@
 """Made-up graphs in the layouts of public ones, which lack vertices, splits or a plain header."""
 
 import gzip
+import shutil
 
 import numpy as np
 import pytest
@@ -170,6 +171,12 @@ def test_ogbn_mag_gives_what_its_heterodata_gives(lab):
         expected.node_types(),
         expected.edge_types(),
     )
+    (split := folder / "split/saved").mkdir()
+    lists = {name: {"paper": rows[at::3]} for at, name in enumerate(["train", "valid", "test"])}
+    torch.save(lists, split / "split_dict.pt")
+    from_torch = stratum.Dataset.from_ogb(folder, lab.fresh("dataset"), split="saved")
+    assert from_torch.fingerprint == expected.fingerprint
+    shutil.rmtree(split)
     assert "ignores node_year" in warned(lab, folder)[1]
     write("raw/relations/paper___in___venue/edge", [[0, 3]])
     assert "out of range" in refused(lab, folder)

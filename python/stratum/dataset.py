@@ -15,7 +15,7 @@ from typing import Any, Literal, Protocol, Self, TypedDict, Unpack, cast
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from stratum import _hetero, _ogb_links
+from stratum import _hetero, _ogb_links, _ogb_splits
 from stratum._command import PathLike, execute, flags, warn
 from stratum._edges import with_edge_index
 from stratum._hetero import array_of, check_unmasked
@@ -219,6 +219,10 @@ class Dataset:
         if _ogb_links.splits_of(folder := local(folder, "folder")):
             read = _ogb_links.read(folder, split, options.get("undirected"))
             return cls._import_arrays(path, *read, options)
+        if splits := _ogb_splits.in_torch_files(folder, split):
+            with staging_folder(local(path, "path")) as scratch:
+                source = _ogb_splits.with_lists(folder, splits, scratch)
+                return cls._import([source], path, {"split": split, **options})
         return cls._import([folder], path, {"split": split, **options})
 
     @classmethod

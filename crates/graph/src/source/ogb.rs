@@ -49,12 +49,18 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) ->
         );
     }
     let split = find_split(folder, split)?;
-    let has_labels = ["csv.gz", "npz"].iter().any(|it| folder.join(format!("raw/node-label.{it}")).exists());
-    if split.join("train.pt").exists() || (split.join("split_dict.pt").exists() && !has_labels) {
-        bad_input!(
-            "{} keeps its pairs in torch's files; import it in Python, with `Dataset.from_ogb`",
-            folder.display()
-        );
+    let has_lists = |it: &Path| it.join("train.csv.gz").exists();
+    let has_lists =
+        has_lists(&split) || std::fs::read_dir(&split)?.flatten().any(|kind| has_lists(&kind.path()));
+    if let Some(file) = ["train.pt", "split_dict.pt"].iter().find(|it| split.join(it).exists()) {
+        let (place, way) = (folder.display(), "import it in Python, with `Dataset.from_ogb`");
+        if !has_lists {
+            bad_input!("{place} keeps its split in {file}, one of torch's files; {way}");
+        }
+        warn(format_args!(
+            "import reads the lists in {}, and not its {file}; for that, {way}",
+            split.display()
+        ));
     }
     if folder.join(ogb_kinds::COUNTS).exists() {
         return ogb_kinds::open(workspace, folder, &split);

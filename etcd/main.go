@@ -15,6 +15,7 @@ import (
 func main() {
 	// A run writes little, and a member would take two files of 64 MB from the start.
 	wal.SegmentSizeBytes = 1 << 20
+	keepPacketsSmall()
 	go insist()
 	go outlastNotices()
 	if key := knockKey(os.Getenv("STRATUM_KNOCK")); len(key) > 0 {

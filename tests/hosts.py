@@ -12,7 +12,7 @@ class Hosts:
     """Hosts called c1, c2 and so on. On a second network, a host is `c1-ib`."""
 
     def __init__(self, lab: Lab, count: int, networks: dict[str, str], own_name: str | None = None):
-        """Each host's /etc/hosts gives it the address `own_name`, if there is one, as Debian's does."""
+        """Each host's /etc/hosts may give it the address `own_name`, as Debian's does."""
         self.lab, self.names = lab, [f"c{number}" for number in range(1, count + 1)]
         self.prefixes: dict[str, list[str]] = {}
         script = [f"ip link add {network} up mtu 9000 type bridge" for network in networks]
@@ -28,7 +28,8 @@ class Hosts:
                 port, on_host = f"{network}{number}", shlex.join(self.prefixes[name])
                 at_once = "nodad" if ":" in address else ""
                 script += [
-                    f"ip link add {port} mtu 9000 type veth peer {network} mtu 9000 netns {holder.pid}",
+                    f"ip link add {port} mtu 9000 type veth"
+                    f" peer {network} mtu 9000 netns {holder.pid}",
                     f"ip link set {port} master {network} up",
                     f"{on_host} ip address add {address.format(number)} dev {network} {at_once}",
                     f"{on_host} ip link set {network} up",

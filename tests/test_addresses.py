@@ -5,9 +5,10 @@ import pytest
 import graphs
 from harness import Job, Lab, grid
 from hosts import ETHERNET, FAST, SIX, Hosts
+from test_hindered_nodes import needs_nftables
 
 FAST_SIX = {"ib": "fd20::{}/64"}
-#: A site's networks, what a host's own name stands for there, the job's settings, and where it must train.
+#: A site's networks, what a host's own name stands for, the job's settings, and where it trains.
 SITES = {
     "a name for loopback": (ETHERNET, "127.0.1.1", {}, "10.9.0."),
     "an interface": (ETHERNET | FAST, "127.0.1.1", {"interface": "ib"}, "10.20.0."),
@@ -81,3 +82,24 @@ def test_agents_that_were_given_one_name_say_so(isolated):
     train = hosts.start("c1", "train", job)
     _, later = (hosts.join(it, job, train.join_address(), "--name=twin") for it in hosts.names)
     later.wait_for("its word", lambda: "give each its own --name" in later.log.read_text())
+
+
+@needs_nftables
+def test_a_coordinators_host_that_loses_large_packets_is_the_one_replaced(isolated):
+    hosts = Hosts(isolated, 5, ETHERNET)
+    job = job_on_three(isolated, "manual", spares=1, replace_after_seconds=4)
+    job.update(training={"epochs": 100_000}, plan={"replan": False})
+    train = hosts.start("c1", "train", job)
+    for host in hosts.names[1:]:
+        hosts.join(host, job, train.join_address())
+    train.wait_for("some epochs", lambda: job.run.latest_epoch() > 20)
+    bad = [it["machine"] for it in job.run.started() if it.get("role") == "coordinator"][-1]
+    placed = {it["machine"] for it in job.run.events("node_started")}
+    for host in hosts.names:
+        whose = "iifname eth" if host == bad else f"ip saddr 10.9.0.{bad[1:]}"
+        rules = f"type filter hook input priority 0; {whose} meta length > 1500 drop;"
+        hosts.run(host, "nft", f"table inet cut {{ chain input {{ {rules} }}; }}")
+    epoch = job.run.latest_epoch()
+    train.wait_for("more epochs", lambda: job.run.latest_epoch() > epoch + 40)
+    hosts_of_nodes = {it["node"]: it["machine"] for it in job.run.events("node_started")}
+    assert bad not in hosts_of_nodes.values() and placed - {bad} <= {*hosts_of_nodes.values()}

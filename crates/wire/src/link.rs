@@ -17,6 +17,9 @@ use crate::{Credentials, Incoming, Outgoing};
 /// Says whether the other end need be waited for no longer. It is asked before each wait, and once a heartbeat in it.
 pub type Needless = Arc<dyn Fn() -> bool + Send + Sync>;
 
+/// What fits the least packet that IPv6 must carry.
+const SMALL_SEGMENT_BYTES: u32 = 1220;
+
 /// A connection for requests and their answers. Threads that share it take turns, a frame at a time.
 ///
 /// After any error the link is of no further use.
@@ -36,10 +39,31 @@ impl Link {
         Self::connect_unless(address, credentials, greeting, timeout, None)
     }
 
-    /// The same, but it fails as soon as that is `needless`.
+    /// The same, in packets that every network carries, both ways. A switch that drops larger ones may tell nobody.
+    pub fn connect_in_small_packets(
+        address: SocketAddr,
+        credentials: &Credentials,
+        greeting: &[u8],
+        timeout: Duration,
+    ) -> io::Result<Self> {
+        let dial = Dial::start(address, credentials, |socket| socket.set_tcp_mss(SMALL_SEGMENT_BYTES))?;
+        Self::greet(dial, address, greeting, timeout, None)
+    }
+
+    /// Like [`connect`](Self::connect), but it fails as soon as that is `needless`.
     pub fn connect_unless(
         address: SocketAddr,
         credentials: &Credentials,
+        greeting: &[u8],
+        timeout: Duration,
+        needless: Option<&Needless>,
+    ) -> io::Result<Self> {
+        Self::greet(Dial::start(address, credentials, |_| Ok(()))?, address, greeting, timeout, needless)
+    }
+
+    fn greet(
+        mut dial: Dial,
+        address: SocketAddr,
         greeting: &[u8],
         timeout: Duration,
         needless: Option<&Needless>,
@@ -51,7 +75,7 @@ impl Link {
             ),
             _ => error,
         };
-        let (began, mut dial) = (Instant::now(), Dial::start(address, credentials, |_| Ok(()))?);
+        let began = Instant::now();
         while unless_blocked(dial.advance()).map_err(explain)?.is_none() {
             wait_within(dial.interest(), began, timeout, timeout, needless)?;
         }

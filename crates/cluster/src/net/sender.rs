@@ -1,6 +1,8 @@
 //! Sending messages. Only the newest to each receiver matters, and the caller never waits for any.
 //!
 //! Each message is acknowledged, so a connection that the network has swallowed is soon noticed and dialled again.
+//! The next one uses small packets. So a host that loses only large ones still hears and is heard, and is blamed by its
+//! nodes' links. As the coordinator it would otherwise miss all healthy machines, which still heard its short directives.
 
 use std::collections::HashMap;
 use std::io;
@@ -48,7 +50,10 @@ impl Sender {
             let (messages, queued) = mpsc::channel();
             let (credentials, greeting) = (self.credentials.clone(), self.greeting.clone());
             background("sender", move || {
-                deliver(&queued, || Link::connect(to, &credentials, &greeting, RECONNECT))
+                deliver(&queued, |is_first| {
+                    let connect = if is_first { Link::connect } else { Link::connect_in_small_packets };
+                    connect(to, &credentials, &greeting, RECONNECT)
+                })
             });
             Queue { messages, last: None }
         });
@@ -58,15 +63,17 @@ impl Sender {
     }
 }
 
-fn deliver(queued: &Receiver<Arc<Message>>, dial: impl Fn() -> io::Result<Link>) {
-    let (mut link, mut next) = (None, queued.recv().ok());
+fn deliver(queued: &Receiver<Arc<Message>>, dial: impl Fn(bool) -> io::Result<Link>) {
+    let (mut link, mut next, mut is_first) = (None, queued.recv().ok(), true);
     while let Some(mut message) = next {
         let mut send = |(link, mut repeats): (Link, Repeats)| {
             message = queued.try_iter().last().unwrap_or_else(|| message.clone());
             let bytes = repeats.encode(Message::clone(&message));
             link.send(0, &bytes).and_then(|()| link.recv(0)).is_ok().then_some((link, repeats))
         };
-        link = link.and_then(&mut send).or_else(|| send((dial().ok()?, Repeats::default())));
+        link = link
+            .and_then(&mut send)
+            .or_else(|| send((dial(std::mem::take(&mut is_first)).ok()?, Repeats::default())));
         next = queued.try_iter().last().or_else(|| queued.recv().ok());
     }
 }

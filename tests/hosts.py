@@ -1,4 +1,4 @@
-"""Hosts that each have a name, an /etc/hosts and interfaces of their own, within an `isolated` lab."""
+"""Hosts with a name, an /etc/hosts and interfaces of their own, within an `isolated` lab."""
 
 import shlex
 

@@ -63,7 +63,7 @@ impl<'a> Term<'a> {
     /// The supervisor or its agent has had SIGTERM.
     pub fn on_signal(&mut self, now: Time) {
         if self.deadline.is_none() {
-            let from_slurm = || self.options.mirror.as_ref().and_then(|_| slurm::time_left());
+            let from_slurm = || slurm::time_left(&self.options.run_folder()?);
             self.begin(now, self.options.notice.or_else(from_slurm));
         }
     }

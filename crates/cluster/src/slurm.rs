@@ -1,15 +1,19 @@
 //! Asking Slurm, and finding out whether a process has outlived its job. Commands and agents both need that.
 
+use std::fs::File;
+use std::io::{ErrorKind, Write};
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use stratum_base::BadInput;
-use stratum_base::timeouts::{PROMPT, SCHEDULER_POLL};
+use stratum_base::timeouts::{POLL, PROMPT, SCHEDULER_POLL};
 
-use crate::process::{background, within};
+use crate::disk;
+use crate::process::{background, unix_time, within};
 use crate::run_folder::RunFolder;
 
 /// Whether this process is part of a Slurm job.
@@ -50,15 +54,47 @@ pub fn own_start() -> Option<Start> {
     Some((std::env::var("SLURM_JOB_ID").ok()?, std::env::var("SLURM_RESTART_COUNT").unwrap_or("0".into())))
 }
 
-/// How long this process's job has left, if it runs and Slurm says. A pre-emption moves its end to that of the grace time,
-/// which `squeue`'s own `TimeLeft` does not show.
-pub fn time_left() -> Option<Duration> {
-    let ((id, _), mut squeue) = (own_start()?, Command::new("squeue"));
-    squeue.args(["--noheader", "--states=running", "--Format=JobID:40,EndTime:40", "--job", &id]);
-    squeue.env("SLURM_TIME_FORMAT", "%s");
-    let answer = within(PROMPT, move || ask(&mut squeue))?.ok()?;
+/// The folder in which the agents of a job share what Slurm has said of its end.
+pub const END_TIMES: &str = "slurm/end-times";
+
+/// How long this process's job has left, if it runs and Slurm says.
+///
+/// All agents have notice at once, and Slurm may answer a user only twice a second. So the first to make a file in the
+/// run's `folder` asks, and the others read the answer there.
+pub fn time_left(folder: &RunFolder) -> Option<Duration> {
+    let (id, restarts) = own_start()?;
+    let file =
+        folder.path(END_TIMES).join(format!("{id}-{restarts}-{}", unix_time().as_secs() / PROMPT.as_secs()));
+    let end = within(PROMPT, move || once_for_all(&file, || end_time(&id).unwrap_or_default()))?;
+    Some(Duration::from_secs(end.parse().ok()?).saturating_sub(unix_time()))
+}
+
+/// A pre-emption moves a job's end to that of the grace time, which `squeue`'s own `TimeLeft` does not show.
+fn end_time(id: &str) -> Option<String> {
+    let mut squeue = Command::new("squeue");
+    squeue.args(["--noheader", "--states=running", "--Format=JobID:40,EndTime:40", "--job", id]);
+    let answer = ask(squeue.env("SLURM_TIME_FORMAT", "%s")).ok()?;
     let (_, end) = answer.lines().filter_map(|line| line.split_once(' ')).find(|(job, _)| *job == id)?;
-    Some(Duration::from_secs(end.trim().parse().ok()?).saturating_sub(SystemTime::UNIX_EPOCH.elapsed().ok()?))
+    Some(end.trim().into())
+}
+
+/// The line that `find` gives in the first process to make `file`, or in this one if the disk refuses.
+fn once_for_all(file: &Path, find: impl FnOnce() -> String) -> String {
+    _ = disk::create_private(&file.with_file_name(""));
+    match File::create_new(file) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            let read = |_| {
+                std::thread::sleep(POLL);
+                Some(std::fs::read_to_string(file).ok()?.strip_suffix('\n')?.to_owned())
+            };
+            (0..PROMPT.as_millis() / POLL.as_millis()).find_map(read).unwrap_or_default()
+        }
+        made => {
+            let line = find();
+            _ = made.and_then(|mut it| it.write_all(format!("{line}\n").as_bytes()));
+            line
+        }
+    }
 }
 
 /// Tells the command that last ran the run to end, if Slurm says that its job has. Returns whether it did.
@@ -163,4 +199,16 @@ fn only_slurms_word_shows_that_a_job_is_over() {
     }
     assert!(is_over("0", Err(anyhow::anyhow!("slurm_load_jobs error: Invalid job id specified"))));
     assert!(!is_over("0", Err(anyhow::anyhow!("Unable to contact slurm controller"))));
+}
+
+#[test]
+fn of_many_agents_with_notice_one_asks_slurm() -> std::io::Result<()> {
+    let (folder, questions) = (tempfile::tempdir()?, std::sync::atomic::AtomicU32::new(0));
+    let file = folder.path().join("end-times/7-0-1");
+    let ask = || (1000 + questions.fetch_add(1, Ordering::Relaxed)).to_string();
+    std::thread::scope(|scope| {
+        (0..50).for_each(|_| drop(scope.spawn(|| assert_eq!(once_for_all(&file, ask), "1000"))));
+    });
+    assert_eq!(questions.into_inner(), 1);
+    Ok(())
 }

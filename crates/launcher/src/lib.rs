@@ -1,5 +1,6 @@
 //! Starting agents. A launcher does nothing else: whichever starts them, they join and are used alike.
 
+mod kernel_limits;
 mod open_files;
 pub mod queue;
 mod ray;
@@ -219,6 +220,10 @@ impl Launch {
         is_collector: bool,
     ) -> Result<Self> {
         check_open_files(&job.cluster, emulated.max(machines_with_spares(&job.cluster)))?;
+        if job.cluster.launcher != Launcher::Local {
+            let machines = machines_with_spares(&job.cluster) as u64;
+            kernel_limits::warnings("/proc/sys".as_ref(), machines).into_iter().for_each(stratum_base::warn);
+        }
         let (sender, reports) = mpsc::channel();
         let handle = LaunchHandle { stop: Arc::default(), shutdown: Arc::default(), reports: sender };
         let mut launch = Self {
@@ -248,6 +253,7 @@ impl Launch {
             }
             Launcher::Slurm => {
                 let hosts = slurm::hosts(&site.cluster)?;
+                slurm::warn_of_rate_limit(site.machines().len());
                 let join = slurm::join_address(&site, &hosts)?;
                 launch.scheduled = Some(site.machines());
                 let is_known = slurm::take_place(folder);

@@ -19,7 +19,7 @@ use stratum_cluster::events::{Event, Sign, witnessed_since};
 use stratum_cluster::net::{host_in, own_ip};
 use stratum_cluster::process::{Exit, Output, Process, executable, gather, host_name, unix_time, within};
 use stratum_cluster::run_folder::{EVENTS, RunFolder, SLURM};
-use stratum_cluster::slurm::{HOLDER, OUTLIVED, RESTARTING, Start, ask, own_start};
+use stratum_cluster::slurm::{END_TIMES, HOLDER, OUTLIVED, RESTARTING, Start, ask, own_start};
 use stratum_job::ClusterSpec;
 use stratum_protocol::{Cause, Machine, Stall};
 
@@ -37,6 +37,32 @@ pub fn hosts(cluster: &ClusterSpec) -> Result<Vec<String>> {
         );
     }
     Ok(hosts)
+}
+
+/// Slurm's defaults for `rl_enable`: the calls that a user may make at once, and then in each second.
+const CALLS_AT_ONCE: usize = 30;
+const CALLS_A_SECOND: usize = 2;
+
+/// Warns if the site limits a user's calls so that the steps of so many `machines` take over a minute to start.
+pub fn warn_of_rate_limit(machines: usize) {
+    if machines > CALLS_AT_ONCE {
+        let config = within(PROMPT, || ask(Command::new("scontrol").args(["show", "config"])).ok()).flatten();
+        if let Some(minutes @ 1..) = config.and_then(|it| Some(seconds_to_start(&it, machines)? / 60)) {
+            stratum_base::warn(format_args!(
+                "Slurm limits your calls (rl_enable), so starting {machines} agents takes about {minutes} min; ask for \
+                 rl_bucket_size={machines} or more"
+            ));
+        }
+    }
+}
+
+fn seconds_to_start(config: &str, machines: usize) -> Option<usize> {
+    let parameters = config.lines().find_map(|line| line.strip_prefix("SlurmctldParameters"))?;
+    let parameters = Vec::from_iter(parameters.trim_start_matches([' ', '=']).trim_end().split(','));
+    let number = |name: &str| parameters.iter().find_map(|it| it.strip_prefix(name)?.parse::<usize>().ok());
+    let late = machines.saturating_sub(number("rl_bucket_size=").unwrap_or(CALLS_AT_ONCE));
+    let (calls, seconds) = (number("rl_refill_rate=").unwrap_or(CALLS_A_SECOND), number("rl_refill_period="));
+    parameters.contains(&"rl_enable").then(|| late * seconds.unwrap_or(1) / calls.max(1))
 }
 
 /// Where agents on `hosts` call this command. No job knows which of them will run it, so `listen` only shows the network.
@@ -129,6 +155,7 @@ pub fn take_place(folder: &RunFolder) -> bool {
     let mut may_train = folder.read::<Start>(HOLDER).is_ok_and(|it| it.is_some_and(|it| it != own))
         && folder.state().is_ok_and(|it| !it.has_ended);
     // Ids may be used again.
+    _ = disk::remove(&folder.path(END_TIMES));
     let is_known = disk::create_private(&folder.path(SLURM)).is_ok()
         && folder.write_durably(OUTLIVED, &Start::default()).is_ok()
         && folder.write_durably(HOLDER, &own).is_ok();
@@ -224,4 +251,11 @@ fn three_hosts_far_apart_watch_at_every_turn_and_all_others_in_time() {
     assert_eq!(pauses("ab"), [0, 10]);
     assert_eq!(pauses("bacd"), [10, 0, 10, 10]);
     assert_eq!(pauses("abcdefg"), [0, 10, 20, 10, 40, 10, 60]);
+}
+
+#[test]
+fn a_rate_limit_is_read_from_the_controllers_parameters() {
+    let seconds = |it: &str| seconds_to_start(&format!("A = 1\nSlurmctldParameters     = {it}\nB = 2"), 1000);
+    assert_eq!([seconds("(null)"), seconds("rl_enable")], [None, Some(485)]);
+    assert_eq!(seconds("rl_enable,rl_bucket_size=400,rl_refill_rate=50,rl_refill_period=5"), Some(60));
 }

@@ -60,6 +60,7 @@ def generate(options: argparse.Namespace) -> None:
     recipe = ["--vertices", vertices, "--edges", int(options.draws * vertices), "--hubs", 0]
     recipe += ["--features", options.features, "--classes", 32, "--mixing", options.mixing]
     limits = ["--memory", options.import_memory, "--scratch", options.folder]
+    limits += ["--machines", options.machines]
     cost = timed("generate", options.dataset, *recipe, *limits, role, tries=4)
     if options.position == 0:
         print(json.dumps(cost | json.loads(stratum("describe", options.dataset))), flush=True)

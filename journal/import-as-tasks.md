@@ -1,5 +1,7 @@
 # Import as tasks
 
+*Since [import-over-the-wire](import-over-the-wire.md), workers no longer meet in the folder or the bucket.*
+
 **Decision.** Every process of an import runs the same program. Its steps are sets of tasks, whose results appear whole in a folder
 or a bucket. Resuming is running again, and a worker is one more process. Records move through sequential buckets, and each community is
 ordered by a task of its own.

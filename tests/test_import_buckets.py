@@ -214,7 +214,7 @@ def test_a_shared_import_uploads_anew_if_its_server_disowns_a_parts_tag(lab, pro
 
 def test_each_kind_of_request_may_lose_its_answer(lab, proxy):
     kinds = [
-        r"PUT .*/0\.0 ",
+        "PUT .*/plan/",
         "list-type",
         r"\?uploads",
         "partNumber",
@@ -341,11 +341,11 @@ def test_many_tables_in_a_bucket_keep_the_cap(lab, proxy):
     assert peak_of(lab, "import", "d", *edges, "--memory=30MB")[0] <= 30e6
 
 
-def test_a_claim_that_a_busy_bucket_does_not_take_is_made_again(lab, proxy):
+def test_a_plan_that_a_busy_bucket_does_not_take_is_sent_again(lab, proxy):
     answers = [500, 503, 429]
 
     def rule(request):
-        if answers and re.match(r"PUT .*/0\.0 ", request.requestline):
+        if answers and re.match("PUT .*/plan/", request.requestline):
             return answers.pop()
 
     proxy.rule = rule
@@ -374,21 +374,17 @@ def test_objects_and_their_parts_have_a_type_that_seaweedfs_does_not_compress(la
     assert types == {False: {"application/x-stratum"}, True: {"application/x-stratum"}}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request is given up after 35 s")
 def test_a_worker_outlasts_a_minute_in_which_its_bucket_fails(lab, proxy):
-    command = [*SMALL, "s3://graphs/d", "--threads=1"]
-    with held_at(lab, proxy, r"PUT .*/0\.0 ", *command, "--share") as leader:
-        leader.kill()
-        leader.wait()
+    command = ["generate", "--vertices=50000", "s3://graphs/d", "--threads=1"]
     outage: list[float] = []
 
     def rule(request):
-        if re.match("PUT .*import-tasks", request.requestline) and not outage:
+        if re.match("PUT .*partNumber", request.requestline) and not outage:
             outage.append(time.monotonic())
         is_out = outage and time.monotonic() < outage[0] + 60
         return 503 if is_out and request.command == "PUT" else None
 
     proxy.rule = rule
-    reach(worker := lab.start(*command, "--worker"), "sealing")
-    lab.stratum(*command, "--share")
-    worker.finish()
+    reach(worker := lab.start(*command, "--worker"), "waiting")
+    assert "warning" not in lab.stratum(*command, "--share").stderr
+    assert "joining files" in worker.finish()

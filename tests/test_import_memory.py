@@ -54,9 +54,9 @@ def test_hosts_with_other_memory_resume_and_share_an_import(lab, start):
     reach(leader := start(64_000, *command, "--share", "--threads=1"), "drawing")
     leader.kill()
     leader.finish(code=-signal.SIGKILL)
-    reach(worker := start(200, *command, "--worker"), "checking edges")
+    reach(worker := start(200, *command, "--worker"), "waiting")
     assert "resuming" in start(3000, *command, "--share", "--threads=2").finish()
-    worker.finish()
+    assert "communities" in worker.finish()
     assert digests(lab.folder / "data") == made(lab, "generate", *RECIPE, "--memory=60MB")
 
 

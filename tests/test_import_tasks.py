@@ -1,10 +1,8 @@
-"""An import resumes, and gives the same dataset whoever shares it and whatever befalls them."""
+"""An import resumes, and gives the same dataset whoever shares it."""
 
 import hashlib
 import os
-import random
 import signal
-import time
 from pathlib import Path
 
 import numpy as np
@@ -13,7 +11,6 @@ import pyarrow.parquet as pq
 import pytest
 
 import graphs
-from test_supply import bucket  # noqa: F401
 
 RECIPE = ["--vertices=150000", "--features=16", "--threads=1", "--memory=60MB"]
 
@@ -29,12 +26,6 @@ def made(lab, *command) -> dict[str, str]:
 
 def reach(process, step: str) -> None:
     process.wait_for(step, lambda: step in process.log.read_text())
-
-
-def abandoned(hidden: Path) -> list[Path]:
-    """The claims whose tasks have no result."""
-    claims = [it for it in hidden.rglob("*.0") if not (it.parent / "done").exists()]
-    return [it for it in claims if not it.with_suffix("").exists()]
 
 
 def large_source(lab) -> Path:
@@ -90,57 +81,6 @@ def test_a_source_that_changes_meanwhile_is_refused(lab):
     assert not list(lab.folder.glob("*data*"))
 
 
-@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-def test_a_lost_workers_task_is_taken_over(lab, fault):
-    command, hidden = ["generate", "data", *RECIPE], lab.folder / ".data.importing"
-    reach(leader := lab.start(*command, "--share"), "drawing")
-    leader.send_signal(signal.SIGINT)
-    assert "resumes" in leader.finish(code=1) and not abandoned(hidden)
-
-    reach(worker := lab.start(*command, "--worker"), "checking edges")
-
-    def is_stopped_in_a_task() -> bool:
-        worker.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, worker.pid, os.WSTOPPED)
-        if not (found := abandoned(hidden)):
-            worker.send_signal(signal.SIGCONT)
-        return bool(found)
-
-    worker.wait_for("a task", is_stopped_in_a_task)
-    worker.send_signal(fault)
-    assert "dropping repeats" not in lab.stratum(*command, "--share").stderr
-    assert digests(lab.folder / "data") == made(lab, "generate", *RECIPE[:2])
-    if fault == signal.SIGSTOP:
-        # It wakes while another graph is being made under the same name.
-        reach(leader := lab.start(*command, "--share", "--seed=1"), "drawing")
-        worker.send_signal(signal.SIGCONT)
-        assert "no more work" in worker.finish()
-        leader.finish()
-        assert digests(lab.folder / "data") == made(lab, "generate", *RECIPE[:2], "--seed=1")
-    assert not hidden.exists()
-
-
-def test_workers_and_leaders_may_be_killed_and_paused_at_any_time(lab):
-    draw, command = random.Random(0), ["generate", "data", *RECIPE]
-    roles = ["--share", "--worker", "--worker"]
-    running = [lab.start(*command, role) for role in roles]
-    for _ in range(12):
-        time.sleep(draw.uniform(0.1, 2))
-        if running[0].poll() is not None:
-            break
-        victim = running[at := draw.randrange(3)]
-        if draw.random() < 0.5:
-            victim.send_signal(signal.SIGSTOP)
-            time.sleep(draw.choice([0.3, 7]))
-            victim.send_signal(signal.SIGCONT)
-        else:
-            victim.kill()
-            assert victim.wait() in (0, -signal.SIGKILL), victim.log.read_text()
-            running[at] = lab.start(*command, roles[at])
-    running[0].finish()
-    assert digests(lab.folder / "data") == made(lab, "generate", *RECIPE[:2])
-
-
 @pytest.mark.parametrize("name", ["weighted", "pairs", "reverses"])
 def test_workers_share_every_kind_of_graph(lab, name):
     graph, options = graphs.linked(2, 3) if name == "pairs" else graphs.weighted(), []
@@ -155,19 +95,6 @@ def test_workers_share_every_kind_of_graph(lab, name):
         reach(worker, "waiting")
     lab.stratum(*command, "data", "--memory=1MB", "--share")
     assert digests(lab.folder / "data") == made(lab, *command)
-
-
-@pytest.mark.parametrize("bucket", ["with metadata"], indirect=True)
-def test_workers_meet_in_a_bucket(lab, bucket):  # noqa: F811
-    command = ["generate", "s3://graphs/made", *RECIPE[:3]]
-    reach(leader := lab.start(*command, "--share"), "drawing")
-    leader.kill()
-    workers = [lab.start(*command, "--worker") for _ in range(2)]
-    reach(workers[0], "sealing")
-    assert "communities" not in lab.stratum(*command, "--share").stderr
-    assert all("no more work" in worker.finish() for worker in workers)
-    assert digests(bucket / "made") == made(lab, "generate", *RECIPE[:2])
-    assert "holds a dataset already" in lab.stratum(*command, "--share", code=2).stderr
 
 
 def test_the_features_of_a_table_are_read_once_by_all_workers_together(lab):

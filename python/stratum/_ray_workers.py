@@ -16,13 +16,20 @@ from stratum._ray import HEAD, _die_with_parent
 import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
+# As in crates/launcher/src/workers.rs.
+MOST_RESTARTS, RESTART_AFTER_SECONDS, BAD_INPUT = 3, 1, 2
+
 
 @ray.remote
 def _work(folder: str, command: list[str]) -> list[str]:
-    """Returns the worker's last line if it has failed."""
-    ran = subprocess.run(
-        command, cwd=folder, capture_output=True, text=True, preexec_fn=_die_with_parent
-    )
+    """Starts the worker again if it fails. Returns its last line if that is in vain."""
+    for _ in range(1 + MOST_RESTARTS):
+        ran = subprocess.run(
+            command, cwd=folder, capture_output=True, text=True, preexec_fn=_die_with_parent
+        )
+        if ran.returncode in (0, BAD_INPUT):
+            break
+        time.sleep(RESTART_AFTER_SECONDS)
     return [f"exit code {ran.returncode}", *ran.stderr.splitlines()][-1:] if ran.returncode else []
 
 

@@ -1,28 +1,47 @@
 """Slurm and Ray start the workers of an import, and get their machines back."""
 
 import signal
+import time
 
 import pytest
 
 from harness import wait_until
 from schedulers.slurm_site import SlurmSite
+from schedulers.test_slurm_batch_host import words_of
 from test_import_tasks import digests, made, reach
 
 RECIPE = ["--vertices=150000", "--features=16"]
 
 
+def workers(lab) -> list:
+    return [it for it in lab.processes() if words_of(it)[1:3] == ["generate", "--worker"]]
+
+
 @pytest.mark.parametrize("launcher", ["slurm", "ray"])
-def test_a_schedulers_workers_do_the_work_of_a_paused_leader(lab, short_folder, request, launcher):
+def test_a_schedulers_workers_join_and_are_started_again(lab, short_folder, request, launcher):
     slurm = SlurmSite(lab, short_folder, machines=2) if launcher == "slurm" else None
     if not slurm:
         request.getfixturevalue("site")
     # One machine is asked for in vain.
     options = [f"--launcher={launcher}", "--machines=3", "--threads=1"]
-    reach(leader := lab.start("generate", "data", *RECIPE, *options), "drawing")
+    leader = lab.start("generate", "data", *RECIPE, *options)
+
+    def has_heard(count: int) -> bool:
+        """The leader is slowed meanwhile, or it would finish alone."""
+        leader.send_signal(signal.SIGCONT)
+        time.sleep(0.02)
+        if not (found := leader.log.read_text().count("a worker has joined") >= count):
+            leader.send_signal(signal.SIGSTOP)
+            time.sleep(0.3)
+        return found
+
+    reach(leader, "drawing")
+    leader.wait_for("a worker", lambda: has_heard(1))
     leader.send_signal(signal.SIGSTOP)
-    tasks = lab.folder / ".data.importing/.import-tasks"
-    wait_until("ten steps", lambda: len(list(tasks.glob("*/[0-9]/done"))) == 10)
-    leader.send_signal(signal.SIGCONT)
+    before = leader.log.read_text().count("a worker has joined")
+    for worker in (killed := workers(lab)):
+        worker.kill()
+    leader.wait_for("another", lambda: has_heard(before + 1) and set(workers(lab)) - set(killed))
     assert "warning" not in leader.finish()
     assert digests(lab.folder / "data") == made(lab, "generate", *RECIPE)
     if slurm:

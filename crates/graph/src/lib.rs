@@ -52,7 +52,10 @@ pub use source::{
     Draw, DrawnSplit, OpenStorage, Precedent, PutAt, Quotes, Role, SimilarNames, Storage, StoredFile,
     TableFile, Tables, TextFormat, UnknownEnds,
 };
-pub use tasks::{Draft, Ended, FolderStore, Inaccessible, Outgoing, Prefix, Sharing, Store, UploadGone};
+pub use tasks::{
+    BegunAnew, CheckCurrent, Dealt, Draft, Ended, FolderStore, Inaccessible, Meeting, Network, Outgoing,
+    Prefix, Sharing, Store, TASKS_FOLDER, TaskRequest, TaskStore, Team, UploadGone, WAIT_FOR_LEADER, checked,
+};
 pub use workspace::{Cancelled, Progress, remove_finished_work};
 
 #[cfg(target_endian = "big")]

@@ -173,7 +173,7 @@ impl<'a> Workspace<'a> {
     /// A graph with pairs says how many of them are `hidden`, and so held throughout.
     fn room(&self, vertices: u64, vertex_bytes: u64, hidden: Option<u64>) -> Result<Option<u64>> {
         let for_pairs = hidden.map_or(0, |hidden| vertices * MORE_FOR_PAIRS + 8 * hidden);
-        let for_bucket = self.options.meeting_place().map_or(0, |_| MORE_FOR_BUCKET_BYTES);
+        let for_bucket = self.options.shared_bucket().map_or(0, |_| MORE_FOR_BUCKET_BYTES);
         let held = BASE_BYTES + for_bucket + vertices * vertex_bytes + for_pairs;
         let Some(Cap { bytes: cap_bytes }) = Cap::of(self.options) else { return Ok(None) };
         if held + LEAST_BUFFER_BYTES > cap_bytes {

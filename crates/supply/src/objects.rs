@@ -11,7 +11,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use stratum_base::lock;
-use stratum_graph::{Inaccessible, PutAt, Storage, Store, StoredFile};
+use stratum_graph::{Inaccessible, PutAt, Storage, StoredFile, TaskStore};
 
 use crate::bucket::{
     Bucket, CHECK_ACCESS, REQUEST_BYTES, REQUESTS_AT_ONCE, if_found, key, name_and_prefix, pieces,

@@ -1,4 +1,4 @@
-//! A bucket as the place where the workers of an import meet, or where a run is backed up.
+//! A bucket as the place to which the workers of an import write, or where a run is backed up.
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -6,10 +6,10 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::{MultipartStore, PartId};
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload};
 use stratum_base::Corrupt;
 use stratum_base::private::Access;
-use stratum_graph::{Draft, FolderStore, Sharing, Store, UploadGone};
+use stratum_graph::{Draft, FolderStore, Sharing, Store, TaskStore, UploadGone};
 
 use crate::bucket::{Bucket, REQUEST_BYTES, REQUESTS_AT_ONCE, if_found};
 use crate::transport::{may_pass, repeated};
@@ -85,7 +85,7 @@ impl Bucket {
     }
 }
 
-impl Store for Bucket {
+impl TaskStore for Bucket {
     fn create(&self, name: &str) -> Result<Box<dyn Draft + '_>> {
         Ok(Box::new(ObjectDraft {
             bucket: self,
@@ -94,14 +94,6 @@ impl Store for Bucket {
             id: None,
             tags: Vec::new(),
         }))
-    }
-
-    fn claim(&self, name: &str) -> Result<bool> {
-        let path = self.path(name)?;
-        match self.ask(async || self.store.put_opts(&path, "".into(), PutMode::Create.into()).await) {
-            Err(Error::AlreadyExists { .. }) => Ok(false),
-            outcome => outcome.map(|_| true).map_err(self.cannot("write", name)),
-        }
     }
 
     fn get(&self, names: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
@@ -130,14 +122,7 @@ impl Store for Bucket {
                 Ok(())
             })
         });
-        // Where all workers read the same objects, they would else all ask one server at a time.
-        let mut requests = Vec::from_iter(requests);
-        fastrand::shuffle(&mut requests);
         self.runtime.block_on(stream::iter(requests).buffer_unordered(REQUESTS_AT_ONCE).try_collect())
-    }
-
-    fn list(&self, folder: &str) -> Result<Vec<String>> {
-        self.names_at(&self.path(folder)?).map_err(self.cannot("list", folder))
     }
 
     fn remove(&self, folder: &str) -> Result<()> {
@@ -147,6 +132,12 @@ impl Store for Bucket {
             self.store.delete_stream(all.boxed()).map(if_found).map_ok(drop).try_collect().await
         };
         self.ask(remove).map_err(self.cannot("remove", folder))
+    }
+}
+
+impl Store for Bucket {
+    fn list(&self, folder: &str) -> Result<Vec<String>> {
+        self.names_at(&self.path(folder)?).map_err(self.cannot("list", folder))
     }
 
     fn remove_file(&self, name: &str) -> Result<()> {

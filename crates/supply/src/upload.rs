@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectStore, PutMode};
 use stratum_base::{BadInput, bad_input};
-use stratum_graph::{Inaccessible, MANIFEST_FILE, Outgoing, Prefix, Store, dataset_file_names};
+use stratum_graph::{Inaccessible, MANIFEST_FILE, Outgoing, Prefix, Store, TaskStore, dataset_file_names};
 
 use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE};
 

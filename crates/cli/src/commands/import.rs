@@ -13,7 +13,9 @@ use stratum_graph::{
     Cancelled, Draw, DrawnSplit, Ended, Meta, Options, Precedent, Prefix, Progress, Quotes, Role, Sharing,
     SimilarNames, Store, TableFile, Tables, Task, TextFormat, UnknownEnds, remove_finished_work,
 };
+use stratum_job::{Network, Ports};
 use stratum_launcher::workers::Workers;
+use stratum_sharing::Wire;
 use stratum_supply::{Need, Upload};
 
 use crate::output::print;
@@ -282,14 +284,14 @@ pub struct Limits {
     /// is stopped once it nears the cap [default: what the vertices need, and a share of what is free]
     #[arg(long)]
     memory: Option<ByteSize>,
-    /// A folder for this host's scratch files. What workers share is always beside the dataset [default: there too, or
-    /// TMPDIR for a worker]
+    /// A folder for this host's scratch files, best on its own disk [default: beside the dataset, or TMPDIR for a worker]
     #[arg(long)]
     scratch: Option<PathBuf>,
     /// Replace even a dataset that another version of Stratum made, and that this one cannot make again.
     #[arg(long)]
     replace: bool,
-    /// Let workers on other hosts join in. They must see the source and the dataset's folder or bucket.
+    /// Let workers on other hosts join in. They must see the source and the dataset's folder or bucket, and reach
+    /// this host and each other.
     #[arg(long, group = "shared")]
     share: bool,
     /// Be a worker for the same command with --share.
@@ -301,6 +303,15 @@ pub struct Limits {
     /// How many machines the launcher asks for, or how many workers --share should expect.
     #[arg(long, requires = "shared", value_parser = clap::value_parser!(u32).range(1..=1000))]
     machines: Option<u32>,
+    /// The network that a shared import uses, like ib0 or 10.20.0.0/16 [default: that of the name of the host with --share]
+    #[arg(long, requires = "shared", value_name = "NAME|SUBNET")]
+    interface: Option<Network>,
+    /// The name or address by which workers reach the command with --share, as behind NAT
+    #[arg(long, requires = "shared", value_name = "HOST", conflicts_with = "interface")]
+    advertise: Option<String>,
+    /// The ports on which a shared import may listen: one for each process [default: any]
+    #[arg(long, requires = "shared", value_name = "FIRST-LAST")]
+    ports: Option<Ports>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -409,6 +420,12 @@ pub fn make_dataset(
         Ok(())
     };
     let seal = std::sync::OnceLock::new();
+    let wire = Wire {
+        interface: limits.interface.clone(),
+        advertise: limits.advertise.clone(),
+        ports: limits.ports.clone(),
+        interrupted: interrupted.clone(),
+    };
     let workers = limits.start_workers()?;
     let made = make(
         &folder,
@@ -423,6 +440,7 @@ pub fn make_dataset(
             seal: Some(&seal),
             scratch: limits.scratch.as_deref(),
             sharing,
+            network: Some(&wire),
             bucket: upload.as_ref().map(|it| it as &dyn Prefix),
             replace: limits.replace,
             ..Options::default()

@@ -62,11 +62,13 @@ pub struct Options<'a> {
     pub is_memory_a_cap: bool,
     /// Where the source is unpacked and its edges are sorted; by default beside the dataset.
     pub scratch: Option<&'a Path>,
-    /// Whether other processes share the work. They meet beside the dataset.
+    /// Whether other processes share the work.
     pub sharing: Sharing,
+    /// How they reach each other, if so.
+    pub network: Option<&'a dyn crate::Network>,
     /// How many workers a leader expects. Large steps get tasks for all their threads.
     pub workers: u32,
-    /// Gets the dataset, and is where workers meet. The destination then only says where this process's files lie.
+    /// Gets the dataset, and is where workers find their leader. The destination then only says where this process's files lie.
     pub bucket: Option<&'a dyn Prefix>,
     /// Replace even a dataset that this build cannot make again.
     pub replace: bool,
@@ -94,6 +96,7 @@ impl Default for Options<'_> {
             is_memory_a_cap: false,
             scratch: None,
             sharing: Sharing::Alone,
+            network: None,
             workers: 0,
             bucket: None,
             replace: false,
@@ -110,8 +113,8 @@ impl Options<'_> {
         (free_bytes / 4).max(Self::default().memory_bytes.min(free_bytes / 2))
     }
 
-    /// The bucket in which workers meet, if they do so in one.
-    pub(crate) fn meeting_place(&self) -> Option<Arc<dyn Store>> {
+    /// The bucket that workers write to, if there are both.
+    pub(crate) fn shared_bucket(&self) -> Option<Arc<dyn Store>> {
         self.bucket.filter(|_| self.sharing != Sharing::Alone).map(Prefix::store)
     }
 }

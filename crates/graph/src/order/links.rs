@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, cast};
 
 use crate::tasks::{Blob, Files, Note, Output, Steps, group_by};
 
@@ -14,6 +14,8 @@ pub(super) const LINK_BYTES: u64 = size_of::<Link>() as u64;
 pub(super) const TITLE: &str = "finding communities";
 /// The fewest tasks that a sweep over some stored lists is shared among, if they are large enough.
 const TASKS_PER_SWEEP: u64 = 128;
+/// A large cluster gets more, but none below this size, as one leader deals them all.
+const SHARED_SWEEP_BYTES: u64 = 8 << 20;
 /// All notes pass through one process and one file, so a task of a sweep that finds more than this writes it.
 const MOST_NOTED_BYTES: usize = 16 << 10;
 
@@ -168,18 +170,13 @@ impl Links {
         let lists = if is_small { Place::Held(lists.read_all()?) } else { Place::Stored(lists) };
         let vertices = heads.bytes() / size_of::<Head>() as u64;
         steps.workspace.check_room_for_arrays(vertices, 12)?;
-        let mut graph = Self::new(lists, vertices as usize);
-        heads.scan(task_bytes / size_of::<Head>() as u64, |heads| {
-            graph.add(heads);
-            Ok(())
-        })?;
-        Ok(graph)
+        let mut offsets = vec![0; vertices as usize + 1];
+        heads.load_into(&mut offsets[1..])?;
+        Ok(Self::new(lists, offsets))
     }
 
     pub fn held(Lists { links, heads, .. }: Lists) -> Self {
-        let mut graph = Self::new(Place::Held(links), heads.len());
-        graph.add(&heads);
-        graph
+        Self::new(Place::Held(links), [0].into_iter().chain(heads.into_iter().map(cast)).collect())
     }
 
     /// Afterwards chance alone would link two vertices with the product of their volumes. Returns the sum of all.
@@ -189,17 +186,16 @@ impl Links {
         scale.into()
     }
 
-    fn new(lists: Place, vertices: usize) -> Self {
-        let mut offsets = Vec::with_capacity(vertices + 1);
-        offsets.push(0);
-        Self { lists, offsets, volumes: Vec::with_capacity(vertices) }
-    }
-
-    fn add(&mut self, heads: &[Head]) {
-        for head in heads {
-            self.offsets.push(self.link_count() + u64::from(head.degree));
-            self.volumes.push(head.volume);
-        }
+    /// Each of `offsets` but the first comes as the bits of a [`Head`].
+    fn new(lists: Place, mut offsets: Vec<u64>) -> Self {
+        let mut count = 0;
+        let volumes = offsets[1..].iter_mut().map(|offset| {
+            let head: Head = cast(*offset);
+            count += u64::from(head.degree);
+            *offset = count;
+            head.volume
+        });
+        Self { lists, volumes: volumes.collect(), offsets }
     }
 
     pub fn vertices(&self) -> u32 {
@@ -248,6 +244,12 @@ impl Links {
         Ok(Self { lists: Place::Stored(copy.files.section(0)), ..self })
     }
 
+    /// The output that has the middle of some vertices' lists.
+    pub fn file_of(&self, vertices: &Range<u32>) -> Option<&str> {
+        let (Place::Stored(all), span) = (&self.lists, self.span(vertices)) else { return None };
+        all.file_at(span.start.midpoint(span.end) * LINK_BYTES)
+    }
+
     fn with_window<T>(&self, vertices: &Range<u32>, visit: impl FnOnce(Window) -> T) -> Result<T> {
         let (span, offsets) =
             (self.span(vertices), &self.offsets[vertices.start as usize..=vertices.end as usize]);
@@ -261,8 +263,9 @@ impl Links {
     /// Runs of `vertices` whose lists are each a task.
     fn tasks(&self, steps: &Steps, vertices: Range<u32>) -> Vec<Range<u32>> {
         let span = self.span(&vertices);
-        let count = TASKS_PER_SWEEP.max(steps.workspace.tasks_for_all());
-        let bytes = ((span.end - span.start) * LINK_BYTES / count).max(steps.least_task_bytes());
+        let all_bytes = (span.end - span.start) * LINK_BYTES;
+        let for_all = (all_bytes / steps.workspace.tasks_for_all()).max(SHARED_SWEEP_BYTES);
+        let bytes = (all_bytes / TASKS_PER_SWEEP).min(for_all).max(steps.least_task_bytes());
         let links = bytes.min(steps.workspace.largest_task_bytes()) / LINK_BYTES;
         let from = |start: u32| {
             let ends = &self.offsets[start as usize + 1..=vertices.end as usize];
@@ -284,13 +287,18 @@ impl Links {
         if self.is_held() {
             return self.with_window(&vertices, |window| visit(window, scratch, found));
         }
-        let results = steps.run(TITLE, &self.tasks(steps, vertices), |vertices, output| {
-            let mut found = Vec::new();
-            self.with_window(vertices, |window| visit(window, &mut S::default(), &mut found))?;
-            let noted = if size_of_val(&found[..]) <= MOST_NOTED_BYTES { found.len() } else { 0 };
-            output.section(found.drain(noted..).as_slice())?;
-            Ok(found)
-        })?;
+        let results = steps.run_near(
+            TITLE,
+            &self.tasks(steps, vertices),
+            |it| self.file_of(it),
+            |vertices, output| {
+                let mut found = Vec::new();
+                self.with_window(vertices, |window| visit(window, &mut S::default(), &mut found))?;
+                let noted = if size_of_val(&found[..]) <= MOST_NOTED_BYTES { found.len() } else { 0 };
+                output.section(found.drain(noted..).as_slice())?;
+                Ok(found)
+            },
+        )?;
         *found = results.files.section(0).read_all()?;
         found.extend(results.notes.into_iter().flatten());
         found.sort();
@@ -344,9 +352,13 @@ impl Links {
         let (tasks, mut files) = (self.tasks(steps, 0..self.vertices()), Vec::new());
         for some in rows.chunks(rows.len().div_ceil(RENAMING_ROUNDS)) {
             let all = some[0].start..some[some.len() - 1].end;
-            let shuffled = steps.shuffle(TITLE, (3, some), &tasks, |vertices| {
-                Ok((self.with_window(vertices, |it| records_of(it, &all))?, ()))
-            })?;
+            let shuffled = steps.shuffle_near(
+                TITLE,
+                (3, some),
+                &tasks,
+                |it| self.file_of(it),
+                |vertices| Ok((self.with_window(vertices, |it| records_of(it, &all))?, ())),
+            )?;
             let written = steps.run(TITLE, &shuffled.buckets, |bucket, output| {
                 if bucket.rows.len() > 1 {
                     return Lists::of(&bucket.rows, bucket.records.read_all()?, count).write(output);

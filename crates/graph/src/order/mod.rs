@@ -181,7 +181,8 @@ impl Communities {
         let bytes = links.map(|span| (span.end - span.start) * LINK_BYTES).chain([0]);
         let task_bytes = (bytes.clone().sum::<u64>() / COMMUNITY_TASKS.max(steps.workspace.tasks_for_all()))
             .max(steps.least_task_bytes() / 8);
-        step.run("ordering communities", &runs(bytes, task_bytes), |some, output| {
+        let input = |some: &Range<u32>| self.inner.as_ref()?.file_of(self.open.get(some.start as usize)?);
+        step.run_near("ordering communities", &runs(bytes, task_bytes), input, |some, output| {
             self.list(steps, some.clone(), &mut |order| Ok(output.write_all(cast_slice(order))?))?;
             output.end_section();
             Ok(())

@@ -156,7 +156,7 @@ impl Ids {
         workspace.check_room_for_arrays(rows, 32)?;
         self.map.reserve(first, rows as usize);
         let at_once = (workspace.scan_bytes() / key_bytes).min(1 << 16);
-        let repeats = ranges(rows, at_once).into_par_iter().map(|rows| {
+        let repeats = crate::tasks::in_any_order(ranges(rows, at_once)).map(|rows| {
             workspace.report_again()?;
             Ok(self.map.insert_all(first + rows.start as u32, &keys.read(rows)?))
         });

@@ -1,19 +1,22 @@
 //! Whose results lie in a store: those of one command, on one state of its source, by one build.
 
 use std::hash::{BuildHasher, RandomState};
+use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
-use std::sync::{Arc, Mutex};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use stratum_base::say;
 
-use super::claims::Ring;
-use super::{Steps, Store, checked, is_damage};
+use super::{
+    BegunAnew, Ended, FolderStore, Meeting, Network, Steps, Store, TaskStore, Team, checked, is_damage,
+};
+use crate::Options;
 use crate::workspace::Workspace;
 
 /// All that tasks make lies in this folder of their store.
-pub(crate) const TASKS_FOLDER: &str = ".import-tasks";
+pub const TASKS_FOLDER: &str = ".import-tasks";
 const PLAN_FOLDER: &str = ".import-tasks/plan";
 
 /// A process's part in an import.
@@ -21,22 +24,17 @@ const PLAN_FOLDER: &str = ".import-tasks/plan";
 pub enum Sharing {
     /// It does all the work.
     Alone,
-    /// It begins the import, shares the tasks with any workers, and publishes the dataset.
+    /// It begins the import, deals its tasks among any workers and itself, and publishes the dataset.
     Leader,
     /// It helps a leader, and ends with [`Ended`].
     Worker,
 }
 
-/// The import has no more work for this process.
-#[derive(Debug, thiserror::Error)]
-#[error("the import has ended, or another has taken its place")]
-pub struct Ended;
-
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Plan {
     /// A hash of all that the results depend on. A source that cannot be recognised again, such as a pipe, has none.
     identity: Option<String>,
-    /// It is random, so that nothing which a worker of an earlier attempt still writes is ever read.
+    /// It is random, so that nothing which a worker of an earlier attempt still holds is ever read.
     folder: String,
     sizes: TaskSizes,
 }
@@ -51,68 +49,92 @@ pub(crate) struct TaskSizes {
 }
 
 impl Plan {
-    fn name(identity: &Option<String>) -> &str {
-        identity.as_deref().unwrap_or("unknown")
-    }
-
     fn file(identity: &Option<String>) -> String {
-        format!("{PLAN_FOLDER}/{}", Self::name(identity))
+        format!("{PLAN_FOLDER}/{}", identity.as_deref().unwrap_or("unknown"))
     }
 
-    fn find(home: &dyn Store, identity: &Option<String>) -> Result<Option<Self>> {
-        let found = checked::get_one(home, &Self::file(identity))
+    fn find(place: &dyn Store, identity: &Option<String>) -> Result<Option<Self>> {
+        let found = checked::get_one(place, &Self::file(identity))
             .or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) });
-        Ok(found?.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+        let plan = found?.and_then(|bytes| serde_json::from_slice::<Self>(&bytes).ok());
+        Ok(plan.filter(|plan| identity.is_some() && plan.identity == *identity))
+    }
+
+    fn put(&self, place: &dyn Store) -> Result<()> {
+        checked::put(place, &Self::file(&self.identity), &serde_json::to_vec(self)?)
     }
 }
 
 pub(crate) struct Attempt {
-    /// Has the plan and the dataset's files.
+    /// Has the dataset's files, and the plan for workers to find.
     pub home: Arc<dyn Store>,
-    /// Has the tasks' results. It is often the same.
-    store: Arc<dyn Store>,
+    /// Has the tasks' results.
+    store: Arc<dyn TaskStore>,
+    /// That store, if the import is shared.
+    pub team: Option<Arc<dyn Team>>,
     plan: Plan,
     /// Whether another process began it.
     pub is_resumed: bool,
     steps: Arc<AtomicU32>,
-    pub(super) ring: Mutex<Ring>,
 }
 
 impl Attempt {
-    fn new([home, store]: [Arc<dyn Store>; 2], plan: Plan) -> Self {
-        Self {
+    /// The attempt in `home` that has this identity, unless it is the one whose folder was `left`.
+    pub fn join(
+        options: &Options,
+        (home, scratch): (Arc<dyn Store>, &Path),
+        identity: &Option<String>,
+        left: &mut String,
+    ) -> Result<Option<Self>> {
+        let Some(plan) = Plan::find(&*home, identity)?.filter(|it| it.folder != *left) else {
+            return Ok(None);
+        };
+        left.clone_from(&plan.folder);
+        let (place, joined) = (home.clone(), plan.clone());
+        let check_current = move || match Plan::find(&*place, &joined.identity)? {
+            None => bail!(Ended),
+            Some(plan) if plan != joined => bail!(BegunAnew),
+            Some(_) => Ok(()),
+        };
+        let meeting = Meeting { home: home.clone(), folder: plan.folder.clone(), scratch: scratch.into() };
+        let team = network(options)?.join(meeting, Box::new(check_current))?;
+        Ok(Some(Self {
             home,
-            store,
-            ring: Ring::new(&plan.folder).into(),
+            store: team.clone(),
+            team: Some(team),
             plan,
-            is_resumed: false,
+            is_resumed: true,
             steps: Arc::default(),
-        }
+        }))
     }
 
-    /// The attempt in `home`, if it has this identity.
-    pub fn join([home, store]: [Arc<dyn Store>; 2], identity: &Option<String>) -> Result<Option<Self>> {
-        let plan =
-            Plan::find(&*home, identity)?.filter(|plan| identity.is_some() && plan.identity == *identity);
-        Ok(plan.map(|plan| Self { is_resumed: true, ..Self::new([home, store], plan) }))
-    }
-
-    /// The same, or else a new one. Where it `has_lock`, that takes the place of whatever is there.
+    /// The attempt in the `hidden` folder that has this identity, or else a new one in the place of whatever is there.
     pub fn lead(
-        stores: [Arc<dyn Store>; 2],
+        options: &Options,
+        [hidden, scratch]: [&Path; 2],
         identity: Option<String>,
         sizes: TaskSizes,
-        has_lock: bool,
     ) -> Result<Self> {
-        if let Some(earlier) = Self::join(stores.clone(), &identity)? {
-            say("resuming an earlier import");
-            return Ok(earlier);
-        }
+        let own = Arc::new(FolderStore::new(hidden, options.sharing));
+        let earlier = Plan::find(&*own, &identity)?.inspect(|_| say("resuming an earlier import"));
+        let is_resumed = earlier.is_some();
         let folder = format!("{TASKS_FOLDER}/{:x}", RandomState::new().hash_one(0));
-        let attempt = Self::new(stores, Plan { identity, folder, sizes });
-        attempt.give_up(has_lock)?;
-        checked::put(&*attempt.home, &Plan::file(&attempt.plan.identity), &serde_json::to_vec(&attempt.plan)?)
-            .map(|()| attempt)
+        let plan = earlier.unwrap_or(Plan { identity, folder, sizes });
+        if !is_resumed {
+            Self::remove_from([hidden, scratch])?;
+            plan.put(&*own)?;
+        }
+        let bucket = options.shared_bucket();
+        bucket.iter().try_for_each(|it| plan.put(&**it))?;
+        let home = bucket.unwrap_or(own);
+        let meeting = Meeting { home: home.clone(), folder: plan.folder.clone(), scratch: scratch.into() };
+        let lead = || network(options)?.lead(meeting, hidden.into());
+        let team = (options.sharing == Sharing::Leader).then(lead).transpose()?;
+        let store: Arc<dyn TaskStore> = match &team {
+            Some(team) => team.clone(),
+            None => Arc::new(FolderStore::new(scratch, Sharing::Alone)),
+        };
+        Ok(Self { home, store, team, plan, is_resumed, steps: Arc::default() })
     }
 
     /// Where the dataset's files are joined.
@@ -122,7 +144,8 @@ impl Attempt {
 
     /// Has them joined anew.
     pub fn forget_uploads(&self) -> Result<()> {
-        [&self.store, &self.home].iter().try_for_each(|it| it.remove(&self.uploads_folder()))
+        self.store.remove(&self.uploads_folder())?;
+        self.home.remove(&self.uploads_folder())
     }
 
     pub fn sizes(&self) -> TaskSizes {
@@ -141,38 +164,20 @@ impl Attempt {
         }
     }
 
-    /// Fails with [`Ended`] once it has.
-    pub fn check_current(&self) -> Result<()> {
-        ensure!(Plan::find(&*self.home, &self.plan.identity)?.as_ref() == Some(&self.plan), Ended);
-        Ok(())
-    }
-
-    /// The same for a worker that stops. It removes what it may have written after the end.
-    pub fn leave(&self) -> Result<()> {
-        let is_over = || {
-            self.home
-                .list(PLAN_FOLDER)
-                .is_ok_and(|names| names.iter().all(|it| it != Plan::name(&self.plan.identity)))
-        };
-        self.check_current().inspect_err(|error| {
-            if error.is::<Ended>() && is_over() {
-                _ = self.store.remove(&self.plan.folder);
-            }
-        })
-    }
-
-    /// Removes its work. Unless it `has_lock`, as it cannot in a bucket, another attempt's may be under way, and stays.
-    pub fn give_up(&self, has_lock: bool) -> Result<()> {
-        if has_lock {
-            return self.remove_all();
-        }
+    /// Removes what it has in a bucket. That has no lock, so another import may be under way there, and stays.
+    pub fn withdraw(&self) -> Result<()> {
         self.home.remove_file(&Plan::file(&self.plan.identity))?;
         self.home.remove(&self.plan.folder)
     }
 
-    /// Removes the work of every attempt. From its first step on, nobody joins or resumes one.
-    pub fn remove_all(&self) -> Result<()> {
-        self.home.remove(PLAN_FOLDER)?;
-        [&self.store, &self.home].iter().try_for_each(|it| it.remove(TASKS_FOLDER))
+    /// Removes the work of every attempt from some folders. From its first step on, nobody joins or resumes one.
+    pub fn remove_from(folders: [&Path; 2]) -> Result<()> {
+        let stores = folders.map(|it| FolderStore::new(it, Sharing::Alone));
+        stores[0].remove(PLAN_FOLDER)?;
+        stores.iter().try_for_each(|it| it.remove(TASKS_FOLDER))
     }
+}
+
+fn network<'a>(options: &Options<'a>) -> Result<&'a dyn Network> {
+    options.network.context("a shared import needs a network")
 }

@@ -11,7 +11,7 @@ use bytemuck::{Pod, cast_slice_mut};
 use rayon::prelude::*;
 use stratum_base::Corrupt;
 
-use super::{Store, checked};
+use super::{TaskStore, checked};
 use crate::workspace::ranges;
 
 /// Bytes that any thread may read by position.
@@ -27,7 +27,7 @@ impl ReadAt for File {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Blob {
-    store: Arc<dyn Store>,
+    store: Arc<dyn TaskStore>,
     pieces: Vec<Piece>,
 }
 
@@ -40,7 +40,7 @@ struct Piece {
 }
 
 impl Blob {
-    pub(super) fn empty(store: Arc<dyn Store>) -> Self {
+    pub(super) fn empty(store: Arc<dyn TaskStore>) -> Self {
         Self { store, pieces: Vec::new() }
     }
 
@@ -80,10 +80,20 @@ impl Blob {
 
     /// The same on all threads, for what a process reads between steps.
     pub fn load<T: Pod + Send>(&self) -> Result<Vec<T>> {
-        const PIECE_BYTES: usize = 2 << 20;
         let mut values = vec![T::zeroed(); self.bytes() as usize / size_of::<T>()];
-        let pieces = cast_slice_mut::<T, u8>(&mut values).par_chunks_mut(PIECE_BYTES).enumerate();
-        pieces.try_for_each(|(at, piece)| self.fill(piece, (at * PIECE_BYTES) as u64)).map(|()| values)
+        self.load_into(&mut values).map(|()| values)
+    }
+
+    /// The same into a slice of its length.
+    pub fn load_into<T: Pod>(&self, values: &mut [T]) -> Result<()> {
+        const PIECE_BYTES: usize = 2 << 20;
+        let pieces = cast_slice_mut::<T, u8>(values).chunks_mut(PIECE_BYTES).enumerate();
+        in_any_order(pieces.collect()).try_for_each(|(at, piece)| self.fill(piece, (at * PIECE_BYTES) as u64))
+    }
+
+    /// The file that has the byte at this offset, if there is one.
+    pub fn file_at(&self, offset: u64) -> Option<&str> {
+        self.stretches(offset..offset + 1).next().map(|(file, _)| &**file)
     }
 
     /// Visits all of its values, so many at a time.
@@ -116,6 +126,12 @@ impl ReadAt for Blob {
         ensure!(span.end <= self.bytes(), "a task's result is shorter than expected");
         checked::read(&*self.store, self.stretches(span).map(|(file, stretch)| (&**file, stretch)), into)
     }
+}
+
+/// For pieces that every process reads. In one order, they would all ask the same few holders at a time.
+pub(crate) fn in_any_order<T: Send>(mut pieces: Vec<T>) -> impl ParallelIterator<Item = T> {
+    fastrand::shuffle(&mut pieces);
+    pieces.into_par_iter()
 }
 
 /// Reads in order what can be read by position.

@@ -9,10 +9,11 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_base::Corrupt;
 
-use super::{Draft, Store};
+use super::{Draft, TaskStore};
 
 const BLOCK_BYTES: usize = 8 << 10;
-const RECORD_BYTES: usize = BLOCK_BYTES + 4;
+/// The length of each of an output's records.
+pub const RECORD_BYTES: usize = BLOCK_BYTES + 4;
 /// The most that a read holds besides the caller's buffer.
 const SPARE_BYTES: usize = 64 * RECORD_BYTES;
 
@@ -27,31 +28,38 @@ fn content<'a>(name: &str, place: u64, record: &'a [u8]) -> Result<&'a [u8], Cor
     sound.map(|(bytes, _)| bytes).ok_or_else(|| damaged(name))
 }
 
+/// Whether some whole records of an output, from this offset on, are as they were written.
+pub fn are_sound(name: &str, offset: u64, records: &[u8]) -> bool {
+    let mut all = (offset / RECORD_BYTES as u64..).zip(records.chunks(RECORD_BYTES));
+    all.all(|(place, record)| content(name, place, record).is_ok())
+}
+
 /// Says that one of import's own files is not as it was written.
 pub(crate) fn damaged(name: &str) -> Corrupt {
     Corrupt(format!("import's scratch file {name} is damaged; check its disk, and import again"))
 }
 
-pub(super) fn put(store: &dyn Store, name: &str, bytes: &[u8]) -> Result<()> {
+/// Writes a record.
+pub fn put(store: &dyn TaskStore, name: &str, bytes: &[u8]) -> Result<()> {
     store.put(name, &[bytes, &checksum(name, 0, bytes)].concat())
 }
 
 /// Each of some records, if it exists.
-pub(super) fn get(store: &dyn Store, names: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
+pub(super) fn get(store: &dyn TaskStore, names: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
     let check = |(name, record): (&String, Option<Vec<u8>>)| {
         record.map(|it| Ok(content(name, 0, &it)?.to_vec())).transpose()
     };
     names.iter().zip(store.get(names)?).map(check).collect()
 }
 
-pub(super) fn get_one(store: &dyn Store, name: &str) -> Result<Option<Vec<u8>>> {
+pub(super) fn get_one(store: &dyn TaskStore, name: &str) -> Result<Option<Vec<u8>>> {
     Ok(get(store, &[name.into()])?.pop().flatten())
 }
 
 /// Fills `into` with some stretches of outputs, one after another. Their records are read into the part that is not yet
 /// filled, for as long as that has room.
 pub(super) fn read<'a>(
-    store: &dyn Store,
+    store: &dyn TaskStore,
     stretches: impl Iterator<Item = (&'a str, Range<u64>)>,
     mut into: &mut [u8],
 ) -> Result<()> {
@@ -101,7 +109,7 @@ pub(super) struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub fn create(store: &'a dyn Store, name: &str) -> Result<Self> {
+    pub fn create(store: &'a dyn TaskStore, name: &str) -> Result<Self> {
         Ok(Self { draft: store.create(name)?, name: name.into(), block: Vec::new(), place: 0 })
     }
 

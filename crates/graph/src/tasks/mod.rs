@@ -1,20 +1,21 @@
 //! Import as steps, each a set of tasks that any thread of any host may run, any number of times.
 //!
 //! Every process of an import runs the same program, and so comes to the same steps in the same order. A task's result
-//! depends on the source alone, and is in the [`Store`] whole, with checksums. So an import resumes by running again
-//! and skipping what it finds done, and a worker that is killed, paused or late costs only time.
+//! depends on the source alone, and is in the [`TaskStore`] whole, with checksums. So an import resumes by running again
+//! and skipping what it finds done, and a worker that is killed, paused or late costs only time. The store is a folder, or
+//! the [`Team`] of a shared import.
 
 mod attempt;
 mod blob;
-mod checked;
-mod claims;
+pub mod checked;
 mod shuffle;
 mod store;
+mod team;
 mod uploads;
 
 use std::io::{self, Write};
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -24,13 +25,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_base::{lock, warn};
 
-pub(crate) use attempt::{Attempt, TASKS_FOLDER, TaskSizes};
-pub use attempt::{Ended, Sharing};
-pub(crate) use blob::{Blob, ReadAt, Reader, as_io_error, is_damage};
+pub(crate) use attempt::{Attempt, TaskSizes};
+pub use attempt::{Sharing, TASKS_FOLDER};
+pub(crate) use blob::{Blob, ReadAt, Reader, as_io_error, in_any_order, is_damage};
 pub(crate) use checked::damaged;
-use claims::Claims;
 pub(crate) use shuffle::{Bucket, group_by};
-pub use store::{Draft, FolderStore, Inaccessible, Outgoing, Prefix, Store, UploadGone};
+pub use store::{Draft, FolderStore, Inaccessible, Outgoing, Prefix, Store, TaskStore, UploadGone};
+pub use team::{BegunAnew, CheckCurrent, Dealt, Ended, Meeting, Network, TaskRequest, Team, WAIT_FOR_LEADER};
 pub(crate) use uploads::Upload;
 
 use crate::workspace::Workspace;
@@ -41,6 +42,8 @@ const DONE: &str = "done";
 pub(crate) const LEADER_POLL: Duration = Duration::from_millis(200);
 /// A task that took less is as quickly repeated as recorded.
 const WORTH_RECORDING: Duration = Duration::from_millis(20);
+/// How often a shared task is run again that a bucket's outage has failed. Each try lasts over half a minute.
+const TRIES_IN_AN_OUTAGE: usize = 4;
 
 /// What a task tells every process. Anything large belongs in its [`Output`].
 pub(crate) trait Note: Serialize + DeserializeOwned + Send {}
@@ -53,11 +56,11 @@ type Receipt<N> = (Vec<u64>, N);
 #[derive(Clone)]
 pub(crate) struct Steps<'a> {
     pub workspace: &'a Workspace<'a>,
-    store: Arc<dyn Store>,
+    store: Arc<dyn TaskStore>,
     sharing: Sharing,
     folder: String,
     count: Arc<AtomicU32>,
-    /// The folders of the steps that these only prepare for.
+    /// The records of the steps that these only prepare for.
     goals: Vec<String>,
     is_within_a_task: bool,
 }
@@ -76,14 +79,14 @@ pub(crate) struct Results<N> {
 
 /// The outputs of a step's tasks.
 pub(crate) struct Files {
-    store: Arc<dyn Store>,
+    store: Arc<dyn TaskStore>,
     folder: String,
     ends: Vec<Vec<u64>>,
 }
 
 /// A task's file, which it writes section by section.
 pub(crate) struct Output<'a> {
-    store: &'a dyn Store,
+    store: &'a dyn TaskStore,
     name: String,
     draft: Option<checked::Writer<'a>>,
     bytes: u64,
@@ -98,8 +101,19 @@ impl<'a> Steps<'a> {
         tasks: &[T],
         work: impl Fn(&T, &mut Output) -> Result<N> + Sync,
     ) -> Result<Results<N>> {
+        self.run_near(title, tasks, |_| None, work)
+    }
+
+    /// The same for tasks that mostly read one output, which `input` names. Those who hold it get the task, if they are free.
+    pub fn run_near<'b, T: Sync, N: Note>(
+        &self,
+        title: &str,
+        tasks: &[T],
+        input: impl Fn(&T) -> Option<&'b str>,
+        work: impl Fn(&T, &mut Output) -> Result<N> + Sync,
+    ) -> Result<Results<N>> {
         let step = self.next();
-        let results = step.unless_done(|step| step.run(title, tasks, work))?;
+        let results = step.unless_done(|step| step.run_near(title, tasks, input, work))?;
         ensure!(results.notes.len() == tasks.len(), damaged(&step.file(DONE)));
         Ok(results)
     }
@@ -112,7 +126,7 @@ impl<'a> Steps<'a> {
         let step = self.next();
         let mut before =
             Self { folder: format!("{}-before", step.folder), count: Arc::default(), ..self.clone() };
-        before.goals.push(step.folder.clone());
+        before.goals.push(step.file(DONE));
         let results = step.unless_done(|step| run(&before, step))?;
         self.remove(&before.folder);
         Ok(results)
@@ -139,7 +153,7 @@ impl<'a> Steps<'a> {
 
     /// The size below which a task costs more to hand out than to do.
     pub fn least_task_bytes(&self) -> u64 {
-        if self.sharing == Sharing::Alone { 128 << 10 } else { 8 << 20 }
+        if self.sharing == Sharing::Alone { 128 << 10 } else { 1 << 20 }
     }
 
     /// What stays costs only room, and goes when the import ends.
@@ -154,14 +168,6 @@ impl<'a> Steps<'a> {
     fn next(&self) -> Step<'_> {
         Step { steps: self, folder: format!("{}/{}", self.folder, self.count.fetch_add(1, Relaxed)) }
     }
-
-    /// Fails if the others have gone on so far that these steps are of no more use.
-    fn check_wanted(&self) -> Result<()> {
-        for goal in &self.goals {
-            ensure!(!self.store.list(goal)?.iter().any(|name| name == DONE), "{goal} is done");
-        }
-        self.workspace.attempt.check_current()
-    }
 }
 
 impl Step<'_> {
@@ -172,21 +178,31 @@ impl Step<'_> {
         tasks: &[T],
         work: impl Fn(&T, &mut Output) -> Result<N> + Sync,
     ) -> Result<Results<N>> {
-        let Steps { store, sharing, is_within_a_task, .. } = self.steps;
+        self.run_near(title, tasks, |_| None, work)
+    }
+
+    /// See [`Steps::run_near`].
+    pub fn run_near<'b, T: Sync, N: Note>(
+        &self,
+        title: &str,
+        tasks: &[T],
+        input: impl Fn(&T) -> Option<&'b str>,
+        work: impl Fn(&T, &mut Output) -> Result<N> + Sync,
+    ) -> Result<Results<N>> {
+        let Steps { workspace, store, is_within_a_task, .. } = self.steps;
         let receipt_of = |task: usize| {
-            let (name, started) = (format!("{}/out/{task}", self.folder), Instant::now());
+            let name = format!("{}/out/{task}", self.folder);
             let mut output = Output { store: &**store, name, draft: None, bytes: 0, ends: Vec::new() };
             let note = work(&tasks[task], &mut output)?;
             output.draft.map_or(Ok(()), checked::Writer::finish)?;
-            let receipt = postcard::to_allocvec::<Receipt<N>>(&(output.ends, note))?;
-            if *sharing != Sharing::Alone || !is_within_a_task && started.elapsed() > WORTH_RECORDING {
-                checked::put(&**store, &self.file(task), &receipt)?;
-            }
-            Ok(receipt)
+            Ok(postcard::to_allocvec::<Receipt<N>>(&(output.ends, note))?)
         };
-        self.results(&match sharing {
-            Sharing::Alone => self.run_alone(title, tasks.len(), &receipt_of)?,
-            _ => self.run_shared(title, tasks.len(), &receipt_of)?,
+        self.results(&match workspace.attempt.team.as_deref().filter(|_| !is_within_a_task) {
+            None => self.run_alone(title, tasks.len(), &receipt_of)?,
+            Some(team) => {
+                let near = (0..).zip(tasks).filter(|(_, task)| input(task).is_some_and(|it| team.holds(it)));
+                self.run_shared(team, title, (tasks.len(), near.map(|it| it.0).collect()), &receipt_of)?
+            }
         })
     }
 
@@ -204,49 +220,76 @@ impl Step<'_> {
         count: usize,
         receipt_of: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<Vec<u8>> {
-        let receipts = self.receipts(count)?;
+        let names = Vec::from_iter((0..count).map(|task| self.file(task)));
+        let receipts = checked::get(&*self.steps.store, &names)?;
         let open = Mutex::new(Vec::from_iter((0..count).rev().filter(|&task| receipts[task].is_none())));
         let next = || {
             let open = &mut *lock(&open);
             self.report(title, count - open.len(), count).map(|()| open.pop())
         };
         let receipts = Mutex::new(receipts);
-        self.on_threads(&next, &|task| receipt_of(task).map(|it| lock(&receipts)[task] = Some(it)))?;
-        self.close(std::mem::take(&mut lock(&receipts)))
+        self.on_threads(&next, &|task| {
+            let (started, receipt) = (Instant::now(), receipt_of(task)?);
+            if !self.steps.is_within_a_task && started.elapsed() > WORTH_RECORDING {
+                checked::put(&*self.steps.store, &self.file(task), &receipt)?;
+            }
+            lock(&receipts)[task] = Some(receipt);
+            Ok(())
+        })?;
+        let all = Vec::from_iter(lock(&receipts).drain(..).flatten()).concat();
+        checked::put(&*self.steps.store, &self.file(DONE), &all).map(|()| all)
     }
 
-    /// Closing the step is one more task, so that the others read one file and not all receipts.
     fn run_shared(
         &self,
+        team: &dyn Team,
         title: &str,
-        count: usize,
+        (count, near): (usize, Vec<u32>),
         receipt_of: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<Vec<u8>> {
-        let ring = &mut *lock(&self.steps.workspace.attempt.ring);
-        let claims =
-            Mutex::new(Claims::new(&*self.steps.store, &self.folder, count, ring, self.steps.sharing));
+        self.report(title, 0, count)?;
+        let (record, running) = (self.file(DONE), AtomicU32::new(0));
+        // Threads ask one at a time. Once one has got nothing, the others would get nothing either.
+        let (asking, is_over) = (Mutex::new((near, true)), AtomicBool::new(false));
         let next = || {
-            let claims = &mut *lock(&claims);
-            self.report(title, claims.finished, count)?;
-            if claims.is_time_to_look_up() {
-                self.steps.check_wanted()?;
+            let (near, may_ask) = &mut *lock(&asking);
+            if !*may_ask {
+                return Ok(None);
             }
-            claims.next()
+            let dealt = team.take(TaskRequest {
+                record: record.clone(),
+                count: count as u32,
+                goals: self.steps.goals.clone(),
+                near: std::mem::take(near),
+                running: running.load(Relaxed),
+            });
+            *may_ask = matches!(dealt, Ok(Dealt::Open { task: Some(_), .. }));
+            let Dealt::Open { task, finished } = dealt? else {
+                is_over.store(true, Relaxed);
+                return Ok(None);
+            };
+            running.fetch_add(task.is_some().into(), Relaxed);
+            self.report(title, finished as usize, count).map(|()| task.map(|it| it as usize))
         };
         let run = |task| {
-            let started = Instant::now();
-            if task == count { self.close(self.receipts(count)?) } else { receipt_of(task) }?;
-            lock(&claims).took(started.elapsed());
+            let may_pass =
+                |error: &anyhow::Error| error.downcast_ref().is_some_and(|it: &Inaccessible| it.may_pass);
+            let mut receipt = receipt_of(task);
+            for _ in 0..TRIES_IN_AN_OUTAGE {
+                if receipt.as_ref().is_err_and(may_pass) {
+                    receipt = self.steps.workspace.report_again().and_then(|()| receipt_of(task));
+                }
+            }
+            team.hand_in(&record, task as u32, receipt?)?;
+            running.fetch_sub(1, Relaxed);
+            lock(&asking).1 = true;
             Ok(())
         };
-        loop {
+        while !is_over.load(Relaxed) {
+            lock(&asking).1 = true;
             self.on_threads(&next, &run)?;
-            if let Some(receipts) = checked::get_one(&*self.steps.store, &self.file(DONE))? {
-                return Ok(receipts);
-            }
-            let pause = lock(&claims).pause();
-            std::thread::sleep(pause);
         }
+        checked::get_one(team, &record)?.context("the others have gone on without this step")
     }
 
     /// Runs tasks until there is no `next`, or one has failed.
@@ -275,16 +318,6 @@ impl Step<'_> {
         });
         let first = lock(&errors).drain(..).min_by_key(|(task, _)| *task);
         first.map_or(Ok(()), |(_, error)| Err(error))
-    }
-
-    fn receipts(&self, count: usize) -> Result<Vec<Option<Vec<u8>>>> {
-        checked::get(&*self.steps.store, &Vec::from_iter((0..count).map(|task| self.file(task))))
-    }
-
-    fn close(&self, receipts: Vec<Option<Vec<u8>>>) -> Result<Vec<u8>> {
-        let all =
-            receipts.into_iter().collect::<Option<Vec<_>>>().context("a task's result is gone")?.concat();
-        checked::put(&*self.steps.store, &self.file(DONE), &all).map(|()| all)
     }
 
     fn results<N: Note>(&self, mut receipts: &[u8]) -> Result<Results<N>> {

@@ -51,6 +51,18 @@ impl Steps<'_> {
         tasks: &[T],
         map: impl Fn(&T) -> Result<(Vec<u32>, N)> + Sync,
     ) -> Result<Shuffled<N>> {
+        self.shuffle_near(title, (words, rows), tasks, |_| None, map)
+    }
+
+    /// The same where tasks have an `input`, as in [`Self::run_near`].
+    pub fn shuffle_near<'b, T: Sync, N: Note>(
+        &self,
+        title: &str,
+        (words, rows): (usize, &[Range<u32>]),
+        tasks: &[T],
+        input: impl Fn(&T) -> Option<&'b str>,
+        map: impl Fn(&T) -> Result<(Vec<u32>, N)> + Sync,
+    ) -> Result<Shuffled<N>> {
         let most = (self.workspace.task_bytes / LEAST_SECTION_BYTES).clamp(16, MOST_SECTIONS) as usize;
         let levels = (1..).find(|&levels| most.pow(levels) >= rows.len()).expect("powers grow");
         let fan = (1..).find(|fan: &usize| fan.pow(levels) >= rows.len()).expect("powers grow");
@@ -63,7 +75,7 @@ impl Steps<'_> {
         };
 
         let mut span = fan.pow(levels - 1);
-        let first = self.run(title, tasks, |task, output| {
+        let first = self.run_near(title, tasks, input, |task, output| {
             let (records, note) = map(task)?;
             split(&records, 0, span, output).map(|()| note)
         })?;

@@ -1,4 +1,4 @@
-//! Where tasks keep their results: a folder, or a bucket.
+//! Where tasks keep their results, and where a dataset goes: a folder, or a bucket.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufWriter, ErrorKind, Write};
@@ -33,7 +33,7 @@ pub struct UploadGone(pub String);
 
 /// A bucket's prefix that is to get a dataset.
 pub trait Prefix: Send + Sync {
-    /// Where workers meet, and put the dataset's large files.
+    /// Where workers find their leader, and put the dataset's large files.
     fn store(&self) -> Arc<dyn Store>;
     /// Keeps it for the dataset with this digest, or refuses if it has another's files. None is written before that.
     fn reserve(&self, digest: &str) -> Result<()>;
@@ -52,30 +52,15 @@ pub struct Outgoing<'a> {
 type ReadPiece<'a> = dyn FnMut(&mut [u8], u64) -> Result<()> + 'a;
 
 /// Files that appear whole or not at all. Their names are relative paths.
-pub trait Store: Send + Sync + std::fmt::Debug {
+pub trait TaskStore: Send + Sync + std::fmt::Debug {
     /// Begins a file, which replaces any of that name once it is finished.
     fn create(&self, name: &str) -> Result<Box<dyn Draft + '_>>;
-    /// Makes an empty file, and says whether there was none. A wrong yes costs only time.
-    fn claim(&self, name: &str) -> Result<bool>;
     /// Each of some files, if it exists.
     fn get(&self, names: &[String]) -> Result<Vec<Option<Vec<u8>>>>;
     /// Fills buffers, each from a file and an offset. A file that is missing is [`Corrupt`].
     fn read(&self, reads: Vec<(&str, u64, &mut [u8])>) -> Result<()>;
-    /// The names within a folder, which need not exist.
-    fn list(&self, folder: &str) -> Result<Vec<String>>;
     /// Removes a folder with all in it, if it exists.
     fn remove(&self, folder: &str) -> Result<()>;
-    /// Removes one file, if it exists.
-    fn remove_file(&self, name: &str) -> Result<()>;
-
-    /// Begins one of the dataset's files, which may lie in `folder` until it is complete. Returns the upload's id.
-    fn begin_upload(&self, name: &str, folder: &str) -> Result<String>;
-    /// Writes the part with this number and offset, and returns its tag.
-    fn upload_part(&self, upload: [&str; 2], number: usize, offset: u64, bytes: Vec<u8>) -> Result<String>;
-    /// Makes the file of an upload's name and id a part of the dataset.
-    fn complete_upload(&self, upload: [&str; 2], tags: Vec<String>) -> Result<()>;
-    /// The least size of the parts of a file of this size.
-    fn least_part_bytes(&self, file_bytes: u64) -> u64;
 
     /// Writes a whole file.
     fn put(&self, name: &str, bytes: &[u8]) -> Result<()> {
@@ -88,6 +73,23 @@ pub trait Store: Send + Sync + std::fmt::Debug {
     fn get_one(&self, name: &str) -> Result<Option<Vec<u8>>> {
         Ok(self.get(&[name.into()])?.pop().flatten())
     }
+}
+
+/// A folder or a bucket, which can also take a dataset.
+pub trait Store: TaskStore {
+    /// The names within a folder, which need not exist.
+    fn list(&self, folder: &str) -> Result<Vec<String>>;
+    /// Removes one file, if it exists.
+    fn remove_file(&self, name: &str) -> Result<()>;
+
+    /// Begins one of the dataset's files, which may lie in `folder` until it is complete. Returns the upload's id.
+    fn begin_upload(&self, name: &str, folder: &str) -> Result<String>;
+    /// Writes the part with this number and offset, and returns its tag.
+    fn upload_part(&self, upload: [&str; 2], number: usize, offset: u64, bytes: Vec<u8>) -> Result<String>;
+    /// Makes the file of an upload's name and id a part of the dataset.
+    fn complete_upload(&self, upload: [&str; 2], tags: Vec<String>) -> Result<()>;
+    /// The least size of the parts of a file of this size.
+    fn least_part_bytes(&self, file_bytes: u64) -> u64;
 }
 
 /// A file of a [`Store`] that nobody sees yet.
@@ -157,15 +159,10 @@ fn remove_files_within(folder: &Path) {
     })
 }
 
-impl Store for FolderStore {
+impl TaskStore for FolderStore {
     fn create(&self, name: &str) -> Result<Box<dyn Draft + '_>> {
         let file = BufWriter::with_capacity(1 << 16, NamedTempFile::new_in(self.folder_for(name)?)?);
         Ok(Box::new(FolderDraft { store: self, file, path: self.root.join(name) }))
-    }
-
-    fn claim(&self, name: &str) -> Result<bool> {
-        self.folder_for(name)?;
-        Ok(unless(ErrorKind::AlreadyExists, File::create_new(self.root.join(name)))?.is_some())
     }
 
     fn get(&self, names: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
@@ -178,11 +175,6 @@ impl Store for FolderStore {
             let read = file.map(|it| unless(ErrorKind::UnexpectedEof, it.read_exact_at(into, offset)));
             read.transpose()?.flatten().with_context(|| Corrupt(format!("{name} is lost; import again")))
         })
-    }
-
-    fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let entries = unless(ErrorKind::NotFound, fs::read_dir(self.root.join(folder)))?;
-        entries.into_iter().flatten().map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
     }
 
     fn remove(&self, folder: &str) -> Result<()> {
@@ -199,6 +191,13 @@ impl Store for FolderStore {
             }
         }
         Ok(())
+    }
+}
+
+impl Store for FolderStore {
+    fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let entries = unless(ErrorKind::NotFound, fs::read_dir(self.root.join(folder)))?;
+        entries.into_iter().flatten().map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
     }
 
     fn remove_file(&self, name: &str) -> Result<()> {

@@ -3,6 +3,7 @@
 //! Parts are equally long and begin at multiples of a page, as buckets and NFS need when several hosts write one file.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -56,7 +57,7 @@ impl Upload {
     pub fn all(steps: &Steps, files: &[(&'static str, Blob)]) -> Result<Vec<Self>> {
         if steps.sharing != Sharing::Worker {
             // A bucket checks an earlier leader's parts against their tags. A folder's may never have reached its disk.
-            if steps.workspace.options.meeting_place().is_none() {
+            if steps.workspace.options.shared_bucket().is_none() {
                 steps.workspace.attempt.forget_uploads()?;
             }
             let round = Round::latest(steps)?.map_or_else(|| Round::begin(steps, files), Ok)?;
@@ -72,7 +73,7 @@ impl Upload {
                 }
                 failed = Some(round);
             }
-            steps.workspace.report_again().and_then(|()| steps.check_wanted())?;
+            steps.workspace.report_again()?;
             std::thread::sleep(LEADER_POLL);
         }
     }
@@ -90,13 +91,15 @@ impl Upload {
             let spans = ranges(blob.bytes(), part_bytes.next_multiple_of(ALIGNMENT));
             parts.extend(spans.into_iter().enumerate().map(|(number, span)| (file, number, span)));
         }
-        let written = steps.run("joining files", &parts, |(file, number, span), _| {
+        let input =
+            |(file, _, span): &(usize, _, Range<u64>)| files[*file].1.file_at(span.start.midpoint(span.end));
+        let written = steps.run_near("joining files", &parts, input, |(file, number, span), _| {
             let (name, blob) = &files[*file];
             let bytes = blob.read(span.clone())?;
             Ok((crc32fast::hash(&bytes), home.upload_part([name, &ids[*file]], *number, span.start, bytes)?))
         })?;
         let written = Vec::from_iter(parts.into_iter().zip(written.notes));
-        if workspace.options.meeting_place().is_none() {
+        if workspace.options.shared_bucket().is_none() {
             steps.run("checking files", &written, |((file, _, span), (checksum, _)), _| {
                 let mut bytes = vec![0; span.clone().count()];
                 home.read(vec![(&ids[*file], span.start, &mut bytes)])?;

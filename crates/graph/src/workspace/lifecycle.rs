@@ -1,33 +1,34 @@
 //! How an import begins, resumes and ends. Its work is kept until the dataset is published, or is known to be of no use.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use sha2::{Digest, Sha256};
 use stratum_base::input::read_plain;
-use stratum_base::private::{self, Access};
+use stratum_base::private;
 use stratum_base::{BadInput, bad_input, lock, say, warn};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{LEAST_CAP_BYTES, Limits, MORE_FOR_BUCKET_BYTES, Progress, SourceStamp, Workspace};
 use crate::hidden::{BUILT, Hidden, resolve};
 use crate::import::{SourceState, source_changed};
 use crate::replace::{check_made_since, check_replaceable, check_seal_stays};
 use crate::tasks::{
-    Attempt, Ended, FolderStore, Inaccessible, LEADER_POLL, Outgoing, ReadAt, Sharing, Store, TASKS_FOLDER,
-    UploadGone, is_damage,
+    Attempt, BegunAnew, Ended, FolderStore, Inaccessible, LEADER_POLL, Outgoing, ReadAt, Sharing, Store,
+    TASKS_FOLDER, TaskStore, UploadGone, WAIT_FOR_LEADER, is_damage,
 };
 use crate::{MANIFEST_FILE, NAME_LIST_FILE, Options, names};
 
-/// A worker gives up if there is no import to join for so long.
-const WAIT_FOR_LEADER: Duration = Duration::from_secs(120);
 /// How often one command begins its uploads anew.
 const MOST_NEW_UPLOADS: u32 = 2;
+/// How often a leader begins anew because its workers have lost something.
+const MOST_NEW_ATTEMPTS: u32 = 2;
+/// So many workers of one import can use one scratch folder.
+const MOST_WORKERS_ON_A_HOST: u32 = 1000;
 
 /// The user has stopped an import, and wants nothing of it kept.
 #[derive(Debug, thiserror::Error)]
@@ -62,29 +63,18 @@ impl<'a> Workspace<'a> {
             );
         }
         if options.sharing == Sharing::Worker {
-            let (attempt, _handle) = find_leader(&destination, options, &identity)?;
-            let scratch = options.scratch.map_or_else(std::env::temp_dir, Into::into);
-            let private = Permissions::from_mode(Access::Owner.folder_mode());
-            let own = tempfile::Builder::new().permissions(private).tempdir_in(&scratch);
-            let own = own.map_err(|error| unwritable(&scratch, error))?;
-            let mut workspace = Self { source, ..Self::new(options, attempt, [own.path(); 2])? };
-            return workspace.run(&build).or_else(|error| workspace.attempt.leave().and(Err(error)));
+            return Self::work(&destination, options, (source, &identity), build);
         }
 
         let guarded = (!options.replace).then(|| destination.clone());
         check_replaceable(&destination)?;
         guarded.iter().try_for_each(|it| check_made_since(it, 0))?;
         let hidden = Hidden::claim(&destination)?;
-        let scratch = options.scratch.map(|it| claim_scratch(it, &destination)).transpose()?;
+        let scratch = options.scratch.map(|it| claim_scratch(it, &destination, 0)).transpose()?;
         let folders = [&*hidden.folder, &scratch.as_ref().unwrap_or(&hidden).folder];
-        let (mut new_uploads, has_lock) = (0..MOST_NEW_UPLOADS, options.meeting_place().is_none());
+        let (mut new_uploads, mut new_attempts) = (0..MOST_NEW_UPLOADS, 0..MOST_NEW_ATTEMPTS);
         loop {
-            let attempt = Attempt::lead(
-                stores(options, folders),
-                identity.clone(),
-                Limits::task_sizes(options),
-                has_lock,
-            )?;
+            let attempt = Attempt::lead(options, folders, identity.clone(), Limits::task_sizes(options))?;
             let mut workspace = Self {
                 source: source.clone(),
                 guarded: guarded.clone(),
@@ -100,35 +90,64 @@ impl<'a> Workspace<'a> {
             let is_refused = built.as_ref().is_err_and(|error| error.is::<BadInput>() && is_in_reach());
             let error = match built.and_then(|built| workspace.publish(&hidden).map(|()| built)) {
                 Ok(built) => return Ok(built).inspect(|_| workspace.discard(true)),
-                Err(error) if error.is::<Ended>() => return Err(error),
                 Err(error) => error,
             };
             let is_in_vain = is_refused || is_damage(&error) || error.is::<Cancelled>() || identity.is_none();
-            if options.sharing == Sharing::Leader && (is_in_vain || error.is::<UploadGone>()) {
-                // A bucket has no lock, so another import may have taken this one's place.
-                workspace.attempt.check_current()?;
-            }
             if error.is::<UploadGone>() && identity.is_some() && new_uploads.next().is_some() {
                 workspace.attempt.forget_uploads()?;
+            } else if is_damage(&error) && workspace.attempt.team.is_some() && new_attempts.next().is_some() {
+                say(format_args!("{error:#}\nthe import begins anew"));
+                workspace.attempt.team.iter().for_each(|team| team.end(true));
+                Attempt::remove_from(folders)?;
             } else if is_damage(&error) && workspace.attempt.is_resumed {
                 say("the earlier import's work is damaged, so this one begins anew");
-                workspace.attempt.give_up(has_lock)?;
+                Attempt::remove_from(folders)?;
             } else if is_in_vain {
-                workspace.discard(has_lock);
+                workspace.discard(false);
                 return Err(error);
             } else {
-                let place = match (options.meeting_place(), options.sharing, &scratch) {
-                    (Some(bucket), ..) => format!("{bucket:?}/{TASKS_FOLDER}"),
-                    (None, Sharing::Alone, Some(scratch)) => scratch.name.display().to_string(),
-                    _ => hidden.name.display().to_string(),
-                };
-                say(format_args!(
-                    "the work so far is kept for the same command; to give it up, remove {place}"
-                ));
+                let has_work = |it: &&Hidden| it.folder.join(TASKS_FOLDER).exists();
+                let places =
+                    scratch.iter().chain([&hidden]).filter(has_work).map(|it| it.name.display().to_string());
+                say_kept(Vec::from_iter(places).join(" and "));
                 return Err(error);
             }
             drop(workspace);
             hidden.clear()?;
+        }
+    }
+
+    /// A worker's part, in each attempt of the import.
+    fn work<T: Send>(
+        destination: &Path,
+        options: &'a Options<'a>,
+        (source, identity): (Option<SourceState>, &Option<String>),
+        build: impl Fn(&mut Self) -> Result<T> + Sync,
+    ) -> Result<T> {
+        // It takes over the outputs of a worker that was killed here.
+        let scratch = options.scratch.map_or_else(std::env::temp_dir, Into::into);
+        let mut claims =
+            (1..=MOST_WORKERS_ON_A_HOST).map(|place| claim_scratch(&scratch, destination, place));
+        let own = claims.find(Result::is_ok).unwrap_or_else(|| claim_scratch(&scratch, destination, 1))?;
+        let mut left = String::new();
+        loop {
+            let outcome = find_leader(destination, options, (identity, &mut left), &own.folder).and_then(
+                |(attempt, _handle)| {
+                    let mut workspace =
+                        Self { source: source.clone(), ..Self::new(options, attempt, [&own.folder; 2])? };
+                    let failure = workspace.run(&build).err().filter(|error| !error.is::<Ended>());
+                    Err(workspace.attempt.team.as_ref().expect("a worker has one").stay(failure))
+                },
+            );
+            if outcome.as_ref().is_err_and(|error| error.is::<Ended>() || error.is::<BegunAnew>()) {
+                Attempt::remove_from([&own.folder; 2]).unwrap_or_else(warn_of_leftovers);
+            } else if own.folder.join(TASKS_FOLDER).exists() {
+                say_kept(own.name.display());
+            }
+            if !outcome.as_ref().is_err_and(|error| error.is::<BegunAnew>()) {
+                return outcome;
+            }
+            own.clear()?;
         }
     }
 
@@ -163,7 +182,7 @@ impl<'a> Workspace<'a> {
             let read = &mut |piece: &mut [u8], offset| go_on().and_then(|()| read(piece, offset));
             bucket.put(&digest, name, Outgoing { bytes, read }, buffer_bytes)
         };
-        for file in uploads.iter().filter(|_| self.options.meeting_place().is_none()) {
+        for file in uploads.iter().filter(|_| self.options.shared_bucket().is_none()) {
             put(file.name, Outgoing { bytes: file.bytes, read: &mut file.reader(&self.output())? })?;
         }
         // The manifest comes last, so that the prefix has all of a dataset or none.
@@ -174,10 +193,17 @@ impl<'a> Workspace<'a> {
         })
     }
 
-    /// Removes the tasks' results, and those of other imports if the place `is_its_own`.
-    fn discard(&self, is_its_own: bool) {
-        let own = FolderStore::new(&self.scratch, Sharing::Alone);
-        let remove = || self.attempt.give_up(is_its_own).and_then(|()| own.remove(TASKS_FOLDER));
+    /// Ends the attempt, and removes its work. Once the dataset `is_whole`, a bucket needs that of no other import either.
+    fn discard(&self, is_whole: bool) {
+        self.attempt.team.iter().for_each(|team| team.end(false));
+        let remove = || {
+            match self.options.shared_bucket() {
+                Some(bucket) if is_whole => bucket.remove(TASKS_FOLDER),
+                Some(_) => self.attempt.withdraw(),
+                None => Ok(()),
+            }
+            .and(Attempt::remove_from([&self.folder, &self.scratch]))
+        };
         self.pool.install(remove).unwrap_or_else(warn_of_leftovers);
     }
 }
@@ -190,7 +216,7 @@ pub fn remove_finished_work(destination: &Path, scratch: Option<&Path>, bucket: 
         return Ok(false);
     }
     let hidden = Hidden::claim(&destination)?;
-    let scratch = scratch.map(|it| claim_scratch(it, &destination)).transpose()?;
+    let scratch = scratch.map(|it| claim_scratch(it, &destination, 0)).transpose()?;
     for Hidden { folder, .. } in scratch.iter().chain([&hidden]) {
         FolderStore::new(folder, Sharing::Alone).remove(TASKS_FOLDER)?;
     }
@@ -198,14 +224,19 @@ pub fn remove_finished_work(destination: &Path, scratch: Option<&Path>, bucket: 
     Ok(true)
 }
 
+fn say_kept(place: impl std::fmt::Display) {
+    say(format_args!("the work so far is kept for the same command; to give it up, remove {place}"));
+}
+
 fn warn_of_leftovers(error: anyhow::Error) {
     warn(format_args!("cannot remove {TASKS_FOLDER}, which is of no more use: {error:#}"));
 }
 
-/// The hidden folder, within one for scratch, of the import to `destination`.
-fn claim_scratch(folder: &Path, destination: &Path) -> Result<Hidden> {
+/// A hidden folder, within one for scratch, of the import to `destination`. The leader's is in place 0.
+fn claim_scratch(folder: &Path, destination: &Path, place: u32) -> Result<Hidden> {
     let folder = fs::canonicalize(folder).map_err(|error| unwritable(folder, error))?;
-    Hidden::claim(&folder.join(format!("{:x}", xxh3_64(destination.as_os_str().as_encoded_bytes()))))
+    let hash = xxh3_64_with_seed(destination.as_os_str().as_encoded_bytes(), place.into());
+    Hidden::claim(&folder.join(format!("{hash:x}")))
 }
 
 /// A hash of all that an import's tasks depend on: the build, the source and the options.
@@ -225,6 +256,7 @@ fn identity(options: &Options, source: &SourceState) -> Result<String> {
         scratch,
         sharing,
         threads: _,
+        network: _,
         workers: _,
         replace: _,
         bucket: _,
@@ -250,31 +282,24 @@ fn identity(options: &Options, source: &SourceState) -> Result<String> {
     Ok(format!("{:x}", Sha256::digest(all)))
 }
 
-/// The stores for the dataset's files and for the tasks' results, given the hidden folder and the one for scratch.
-fn stores(options: &Options, folders: [&Path; 2]) -> [Arc<dyn Store>; 2] {
-    let folders = if options.sharing == Sharing::Alone { folders } else { [folders[0]; 2] };
-    folders.map(|folder| {
-        options.meeting_place().unwrap_or_else(|| Arc::new(FolderStore::new(folder, options.sharing)))
-    })
-}
-
 /// Waits for a leader's attempt. Its folder is reached through the handle that comes with it.
 fn find_leader(
     destination: &Path,
     options: &Options,
-    identity: &Option<String>,
+    (identity, left): (&Option<String>, &mut String),
+    scratch: &Path,
 ) -> Result<(Attempt, Option<File>)> {
     let started = Instant::now();
     while started.elapsed() < WAIT_FOR_LEADER {
+        let progress = Progress { step: "waiting for an import to join", done: 0.0 };
+        options.progress.map_or(Ok(()), |report| report(progress))?;
         let (handle, folder) = private::open_own(&Hidden::name_for(destination)?).ok().unzip();
-        if (folder.is_some() || options.bucket.is_some())
-            && let Some(attempt) =
-                Attempt::join(stores(options, [&*folder.unwrap_or_default(); 2]), identity)?
+        let beside = || Some(Arc::new(FolderStore::new(&folder?, Sharing::Worker)) as Arc<dyn Store>);
+        if let Some(home) = options.shared_bucket().or_else(beside)
+            && let Some(attempt) = Attempt::join(options, (home, scratch), identity, left)?
         {
             return Ok((attempt, handle));
         }
-        let progress = Progress { step: "waiting for an import to join", done: 0.0 };
-        options.progress.map_or(Ok(()), |report| report(progress))?;
         std::thread::sleep(LEADER_POLL);
     }
     bad_input!(

@@ -42,6 +42,7 @@ nav:
   - Getting started:
       - docs/quickstart.md
       - docs/from-pyg.md
+      - docs/study.md
   - Data:
       - docs/datasets.md
       - docs/tables.md

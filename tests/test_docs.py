@@ -1,6 +1,7 @@
-"""The Python examples in the documentation run, each page as one script from top to bottom."""
+"""The examples in the documentation run, each page from top to bottom."""
 
 import json
+import os
 import re
 import sys
 import tomllib
@@ -14,7 +15,8 @@ from harness import PACKAGE_PATH
 ROOT = Path(__file__).parents[1]
 EXAMPLE = re.compile(r"^```python\n(.*?)^```", re.MULTILINE | re.DOTALL)
 ALL_PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
-PAGES = [page for page in ALL_PAGES if EXAMPLE.search(page.read_text())]
+STUDY = ROOT / "docs/study.md"
+PAGES = [page for page in ALL_PAGES if EXAMPLE.search(page.read_text()) and page != STUDY]
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
@@ -22,6 +24,29 @@ def test_the_examples_run(lab, page):
     script = lab.folder / "examples.py"
     script.write_text("\n".join(EXAMPLE.findall(page.read_text())))
     lab.spawn(sys.executable, script, env=PACKAGE_PATH).finish()
+
+
+def test_the_study_runs_and_its_partners_are_new_and_of_the_right_complex(lab):
+    """Its shell's commands make the dataset that its Python reads."""
+    text = STUDY.read_text()
+    commands = re.findall(r"^```sh\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
+    path = os.pathsep.join(
+        [str(lab.binary.parent), str(Path(sys.executable).parent), os.environ["PATH"]]
+    )
+    script = "\n".join(["set -e", *commands])
+    said = lab.spawn("bash", "-c", script, env={"PATH": path, "CLONE": str(ROOT)}).finish()
+    assert (
+        said.count("keep their order") == 3
+        and "890 vertices stay, 30 are new, 10 have gone" in said
+    )
+    lab.spawn(sys.executable, "-c", "\n".join(EXAMPLE.findall(text)), env=PACKAGE_PATH).finish()
+
+    listed = [it.split("\t")[:2] for it in (lab.folder / "partners.tsv").read_text().splitlines()]
+    known = (lab.folder / "week2/interactions.csv").read_text().split()
+    assert len(listed) == 9200 and not {*known} & {
+        ",".join(it[::way]) for it in listed for way in (1, -1)
+    }
+    assert sum(int(a[1:]) % 30 == int(b[1:]) % 30 for a, b in listed) > 0.8 * len(listed)
 
 
 def test_the_reference_page_has_every_key_at_its_default(lab):

@@ -16,6 +16,7 @@ _POLL_SECONDS = 0.1
 _QUIET_SECONDS = 2
 _IMPORT_STEP = re.compile(r"^ *\d+\.\d s  (.*)", re.MULTILINE)
 _LIKENESS = re.compile(r"^like .*\n", re.MULTILINE)
+_CARRYING = re.compile(r"^carrying over: .*", re.MULTILINE)
 
 
 def follow_import(*arguments: PathLike) -> str:
@@ -58,6 +59,8 @@ class Watcher:
                 while not ended:
                     ended = command.ends_within(_POLL_SECONDS)
                     command.pass_on_warnings()
+                    for step in _CARRYING.findall(command.new_lines("progress")):
+                        bar.set_description(step)
                     on_poll()
                     for event in log.new_events():
                         self._handle(event, bar)
@@ -72,6 +75,8 @@ class Watcher:
                 self._shown["loss"] = epoch.loss
                 if epoch.val_score is not None:
                     self._shown["val_score"] = epoch.val_score
+                if _CARRYING.match(getattr(bar, "desc", "")):
+                    bar.set_description("", refresh=False)
                 bar.set_postfix(self._shown, refresh=False)
                 bar.update(epoch.epoch - bar.n)
                 if self.on_epoch:

@@ -16,7 +16,9 @@ _JOB_FILE = re.compile(r"\S*/\.stratum-[^/\s]*/job\.toml(?:, line \d+)?: (.*)(?:
 _TRACED = re.compile(r"\[model\] (?:graph|initial_weights) \S*/\.stratum-[^/\s]*/job\.\S*: ")
 _ARRAY = re.compile(r"\S*/\.stratum-[^/\s]*/(\w+)\.npy")
 _FOLDER = re.compile(r"\S*/\.stratum-[^/\s:,;]*")
+_LIKE = re.compile(r"`stratum import SOURCE\.\.\. NEW --like ([^`]*)`")
 _PHRASES = {
+    "--epoch best": '`epoch="best"`',
     "the operations of `model.graph` have changed": "the operations of `model` or `loss` differ",
     "`model.initial_weights` has changed": (
         "the model's first weights differ (seed torch before you make a module, or load the run's "
@@ -35,6 +37,7 @@ _PHRASES = {
 def in_pythons_terms(message: str) -> str:
     message = _TRACED.sub("`model`: ", _JOB_FILE.sub(r"\1", message))
     message = _FOLDER.sub("the graph", _ARRAY.sub(r"`\1`", message))
+    message = _LIKE.sub(r'a `Dataset.from_` method and `like="\1"`', message)
     for phrase, ours in _PHRASES.items():
         message = message.replace(phrase, ours)
     tables = "|".join(_TABLES)

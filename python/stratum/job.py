@@ -22,7 +22,7 @@ from stratum.errors import BadInputError, StratumError
 from stratum.events import Epoch, Stall
 from stratum.models import Model, TracedModel
 from stratum.optim import Adam, Optimizer
-from stratum.run import Run, kinds_of
+from stratum.run import Run, Which, kinds_of
 
 if TYPE_CHECKING:
     import torch
@@ -275,6 +275,7 @@ class Job:
         new_etcd: bool = False,
         gone: Sequence[str] = (),
         from_run: PathLike | None = None,
+        epoch: Which = "latest",
         salvage: PathLike | None = None,
     ) -> Run:
         """Trains on the cluster, or resumes the run if it exists.
@@ -284,14 +285,15 @@ class Job:
         `redo_lost_epochs` allows going back, to the `backup` if all else is gone. `new_etcd` lets a
         run go on that has lost most of etcd's members for good, and `gone` names machines that are
         surely not running, if it asks for that. With `from_run`, this new run begins with that
-        one's epochs and optimizer state, and may have another rate, schedule or precision.
-        `salvage` is another name for it. The job file is left beside the run as `<run>.toml`,
-        unless one of your own is there.
+        one's weights and optimizer state at its `epoch`, which may be `"best"`. It may have another
+        rate, schedule or precision, and a dataset that was imported `like` that run's. `salvage` is
+        another name for `from_run`. The job file is left beside the run as `<run>.toml`, unless one
+        of your own is there.
         """
         options = flags(
             {"redo_lost_epochs": redo_lost_epochs, "new_etcd": new_etcd, "gone": list(gone)}
         )
-        options += _from_flag(from_run := from_run or salvage)
+        options += _from_flags(from_run := from_run or salvage, epoch)
         model, optimizer = self._learning(from_run, redo_lost_epochs)
         write = functools.partial(self._write, model, optimizer)
         with (
@@ -315,13 +317,15 @@ class Job:
         epochs, keeps_its_graph = self.training.epochs, traced.operations["keeps_its_graph"]
         return callbacks.watched(on_epoch, self.open(), graph, learning, epochs, keeps_its_graph)
 
-    def reference(self, run: PathLike, *, from_run: PathLike | None = None) -> Run:
+    def reference(
+        self, run: PathLike, *, from_run: PathLike | None = None, epoch: Which = "latest"
+    ) -> Run:
         """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""
         with drafted(self._writer(from_run), local(run, "run"), self._relative_keys()) as (
             job_file,
             _,
         ):
-            execute("reference", job_file, "--run", run, *_from_flag(from_run))
+            execute("reference", job_file, "--run", run, *_from_flags(from_run, epoch))
         return Run(Path(run).absolute(), self._dataset_location(), self.model)
 
     def open(self) -> Run:
@@ -341,8 +345,12 @@ def _tracing_in(backup: PathLike | None) -> dict[str, Any]:
     return {}
 
 
-def _from_flag(run: PathLike | None) -> list[str]:
-    return flags({"from": run and located(run)})
+def _from_flags(run: PathLike | None, epoch: Which) -> list[str]:
+    if epoch != "latest" and not run:
+        raise BadInputError(
+            "`epoch` says where `from_run` goes on; give that, or `Training(epochs=...)`"
+        )
+    return flags({"from": run and located(run), "epoch": None if epoch == "latest" else str(epoch)})
 
 
 def _plain(value: Any) -> Any:

@@ -47,12 +47,7 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
         Some(assignment) => assignment.subject.model.aliases.clone(),
         None => archive.folder.read(ALIASES)?.unwrap_or_default(),
     };
-    let subject = archive.assignment.as_ref().map(|it| &it.subject);
-    let backed_up = archive.holders.values().find_map(|holder| match holder {
-        Holder::Backup(backup) => backup.description().ok()?.names,
-        _ => None,
-    });
-    let origin = origin_with(backed_up, &archive.folder, subject);
+    let origin = origin_in(&archive);
     disk::replace_durably(out, |draft| {
         Snapshot::open(&paths)?.export(&File::create(draft)?, &aliases, &origin)
     })
@@ -63,6 +58,15 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
 /// What the weights of the run in `folder` were made for. A reference has no `subject`.
 pub fn origin_of(folder: &RunFolder, subject: Option<&Subject>) -> Origin {
     origin_with(None, folder, subject)
+}
+
+/// The same for a run or a backup.
+pub(super) fn origin_in(archive: &Archive) -> Origin {
+    let backed_up = archive.holders.values().find_map(|holder| match holder {
+        Holder::Backup(backup) => backup.description().ok()?.names,
+        _ => None,
+    });
+    origin_with(backed_up, &archive.folder, archive.assignment.as_ref().map(|it| &it.subject))
 }
 
 /// The same, with the record of names that a backup has.

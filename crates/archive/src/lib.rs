@@ -51,7 +51,7 @@ pub use self::in_place::HeldShard;
 pub use self::keep::{Collected, Collection, mend_kept, records_from};
 pub use self::last_trainer::note_trainer;
 pub use self::local_shards::complete_local_shards;
-pub use self::predecessor::Predecessor;
+pub use self::predecessor::{Predecessor, Which};
 use self::roll_call::{Calls, Deadline, RollCall};
 pub use self::verify::{Finding, Verification, verify};
 

@@ -76,7 +76,7 @@ pub struct Inherited {
     pub run: String,
     /// The last of them.
     pub epoch: Epoch,
-    /// Identifies that epoch's weights.
+    /// Identifies that epoch's weights in the other run.
     pub weights_sha256: String,
     /// Epoch 0 and the best, if the other run had lost them. Nothing of this run misses them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -288,6 +288,28 @@ impl Subject {
         } else if changes.is_empty() && !self.has_model_of(old) {
             changes.push("`model.graph` is another module, or has other parameters or another loss".into());
         }
+        Self::refuse_to_go_on(run, &changes)
+    }
+
+    /// The settings that keep it from going on with the state of an `old` subject, which was trained on another dataset.
+    ///
+    /// The best epoch is then sought afresh, and what weighs the labels may follow them.
+    pub fn changes_on_another_dataset(&self, old: &Self) -> Vec<String> {
+        let [was, is] = [old, self].map(|subject| {
+            let mut all = subject.what_carries_over();
+            all["dataset"] = Value::Null;
+            for key in ["class_weights", "negatives", "best_by", "eval_negatives", "metric"] {
+                all["training"][key] = Value::Null;
+            }
+            all
+        });
+        let mut changes = Vec::new();
+        differences("", &was, &is, &mut changes);
+        changes
+    }
+
+    /// Fails if there are any `changes` since the `run` that is gone on from.
+    pub fn refuse_to_go_on(run: &Path, changes: &[String]) -> Result<()> {
         if !changes.is_empty() {
             bad_input!(
                 "the job cannot go on from {}: {}. Change that back, or export the weights and give them to a new \

@@ -44,7 +44,7 @@ pub use likeness::Likeness;
 pub use meta::{Labels, MANIFEST_FILE, Meta, Preparation, Uneven};
 pub use names::{
     CLASSES_FILE, COLUMNS_FILE, Columns, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, LABEL_COLUMNS_FILE,
-    NAME_FILES, NAME_LIST_FILE, NODE_TYPES_FILE, PAIR_TYPES_FILE, Span,
+    LIKE_FILE, NAME_FILES, NAME_LIST_FILE, NODE_TYPES_FILE, PAIR_TYPES_FILE, Span,
 };
 pub use pairs::{Candidate, PairEnd, Pairs};
 pub use replace::dataset_file_names;

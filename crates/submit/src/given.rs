@@ -36,7 +36,7 @@ pub(crate) fn check_names_of_weights(job: &Job, model: &Model, dataset: &Dataset
     for Inherited { origin, parameters: its } in
         if said.is_none() { inherited_by_module(job)? } else { Vec::new() }
     {
-        if let Some(why) = misfit(&origin, &(&its & &parameters), model, dataset)? {
+        if let Some(why) = misfit(&origin, Numbered::ALL, &(&its & &parameters), model, dataset)? {
             bad_input!(
                 "the module came from `to_pyg()` or has a run's weights, and {why}. Draw those weights anew, as with `reset_parameters()`, \
                  {by_position}"
@@ -48,7 +48,7 @@ pub(crate) fn check_names_of_weights(job: &Job, model: &Model, dataset: &Dataset
         false => Vec::new(),
     };
     origins.extend(said.filter(|_| origins.is_empty()));
-    let misfits = origins.iter().map(|it| misfit(it, &parameters, model, dataset));
+    let misfits = origins.iter().map(|it| misfit(it, Numbered::ALL, &parameters, model, dataset));
     // Several runs may have saved the same weights, and then any of them vouches for them.
     if let Some([why, ..]) = misfits.collect::<Result<Option<Vec<_>>>>()?.as_deref() {
         let advice = match origins[0] == Origin::default() {
@@ -62,15 +62,16 @@ pub(crate) fn check_names_of_weights(job: &Job, model: &Model, dataset: &Dataset
     Ok(())
 }
 
-/// Why some of those `parameters` may mean something else in `dataset`.
-fn misfit(
+/// Why some of those `parameters` may mean something else in `dataset`, by any of those `sorts` of numbers.
+pub(crate) fn misfit(
     origin: &Origin,
+    sorts: impl IntoIterator<Item = Numbered>,
     parameters: &BTreeSet<String>,
     model: &Model,
     dataset: &Dataset,
 ) -> Result<Option<String>> {
     let mut misfits = Vec::new();
-    for numbered in Numbered::ALL {
+    for numbered in sorts {
         let bound = model.bound_to(numbered).into_iter().map(|param| &*model.parameters[param.0].name);
         let mut bound = Vec::from_iter(bound.filter(|name| parameters.contains(*name)));
         if bound.is_empty() || origin.carries_over(numbered, dataset)? {

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::Result;
+use stratum_archive::Which;
 use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes, warn};
 use stratum_cluster::assignment::{Inherited, Subject, training};
 use stratum_cluster::disk::{self, Folder, store_at};
@@ -22,11 +23,11 @@ use crate::given::check_names_of_weights;
 use crate::names::Names;
 use crate::train::origin::{came_from, predecessor};
 
-/// Trains `job` in this process, into `dir`, and returns its commit log. It starts at epoch 0, or goes on `from` a run.
+/// Trains `job` in this process, into `dir`, and returns its commit log. It starts at epoch 0, or goes on `from` a run's epoch.
 pub fn train_alone(
     job: &Job,
     dir: &Path,
-    from: Option<&Path>,
+    from: Option<(&Path, Which)>,
     mut on_saved: impl FnMut(&Record),
 ) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
@@ -37,8 +38,11 @@ pub fn train_alone(
     if let (None, Some(Inherited { run, .. })) = (from, &inherited) {
         warn(format_args!("the job's run went on from {run}, so add --from to compare with it"));
     }
-    let predecessor =
-        from.map(|old| predecessor(old, shared_epoch(old, inherited), &subject, &dataset)).transpose()?;
+    let predecessor = from.map(|(old, epoch)| {
+        let shared = shared_epoch(old, inherited).filter(|_| !matches!(epoch, Which::Number(_)));
+        predecessor(old, shared.map_or(epoch, Which::Number), &subject, &dataset)
+    });
+    let predecessor = predecessor.transpose()?;
     if from.is_none() {
         subject.check_initial_weights()?;
         check_names_of_weights(job, &subject.model, &dataset)?;

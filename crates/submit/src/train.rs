@@ -1,5 +1,6 @@
 //! `stratum train`: begin or resume a run, and follow it to its end.
 
+mod old_run;
 pub(crate) mod origin;
 
 use std::path::PathBuf;
@@ -8,6 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use stratum_archive::Which;
 use stratum_archive::backup::{Backup, check_place};
 use stratum_base::timeouts::{RECONNECT, SILENCE};
 use stratum_base::{BadInput, Corrupt, Diverged, Refused, bad_input};
@@ -60,6 +62,8 @@ pub struct Recovery {
     pub gone: Vec<String>,
     /// A run whose epochs this new one begins with.
     pub from: Option<PathBuf>,
+    /// The last of them.
+    pub from_epoch: Which,
 }
 
 /// Trains `job` to its end, and returns its commit log.
@@ -118,9 +122,9 @@ fn train_under(
         check_names_of_weights(job, &subject.model, &dataset)?;
     }
     if let Some(old) = recovery.from.take_if(|_| !is_new || folder.path(KEPT).exists()) {
-        check_began_from(&old, &folder, &subject)?;
+        check_began_from((&old, recovery.from_epoch), &folder, &subject)?;
     } else if let Some(old) = recovery.from.as_ref().filter(|_| !may_attach) {
-        subject.inherited = Some(predecessor(old, None, &subject, &dataset)?.inherited());
+        subject.inherited = Some(predecessor(old, recovery.from_epoch, &subject, &dataset)?.inherited());
     }
     if sbatch::is_needed(&job.cluster) {
         if restored.is_some() || recovery.from.is_some() {
@@ -128,7 +132,7 @@ fn train_under(
         }
         establish(&folder, &mut subject, restored, &recovery, user)?;
         if let Some(old) = &recovery.from {
-            let (heir, news) = inherit(old, &folder, &subject, &dataset)?;
+            let (heir, news) = inherit((old, recovery.from_epoch), &folder, &subject, &dataset)?;
             subject = heir;
             user.note(news);
         }
@@ -271,7 +275,10 @@ fn establish(
         backup::go_back(backup, folder, user)?;
         subject.restored = folder.subject()?.and_then(|it| it.restored);
     }
-    let filling = recovery.from.as_ref().map(|old| Filling::From(old.display().to_string()));
+    let filling = recovery.from.as_ref().map(|old| match recovery.from_epoch {
+        Which::Latest => Filling::From(old.display().to_string()),
+        epoch => Filling::From(format!("{} --epoch {epoch}", old.display())),
+    });
     subject.id = Some(folder.identify(None, filling)?);
     crate::places::remember(&subject.job, folder);
     Ok(())
@@ -304,8 +311,9 @@ impl Run<'_> {
         if let (Some(old), Some(_)) = (recovery.from.clone(), self.session.folder.filling()?) {
             let (folder, subject, dataset) =
                 (self.session.folder.clone(), assignment.subject.clone(), self.dataset.clone());
+            let epoch = recovery.from_epoch;
             let (heir, news) = self.session.meanwhile(move || {
-                inherit(&old, &folder, &subject, &dataset)
+                inherit((&old, epoch), &folder, &subject, &dataset)
                     .and_then(|it| folder.identify(None, None).map(|_| it))
             })?;
             self.session.user.note(news);
@@ -358,19 +366,19 @@ impl Run<'_> {
         theirs: Option<&Assignment>,
         recovery: &Recovery,
     ) -> Result<()> {
-        let (folder, dataset, from) =
-            (self.session.folder.clone(), self.dataset.clone(), recovery.from.clone());
+        let (folder, dataset, from, epoch) =
+            (self.session.folder.clone(), self.dataset.clone(), recovery.from.clone(), recovery.from_epoch);
         let (mut ours, theirs) = (subject.clone(), theirs.map(|it| it.subject.clone()));
         self.has_claimed = theirs.is_none();
         *subject = self.session.meanwhile(move || {
             let Some(theirs) = theirs else {
-                from.map(|old| predecessor(&old, None, &ours, &dataset)).transpose()?;
+                from.map(|old| predecessor(&old, epoch, &ours, &dataset)).transpose()?;
                 return backup::claim(&folder, &ours.job).map(|()| ours);
             };
             ours.carry_on(&theirs);
             ours.check_resumes(&theirs)?;
             backup::check_names_of_machines(&theirs, &ours.job, &dataset, &folder)?;
-            from.map_or(Ok(()), |old| check_began_from(&old, &folder, &ours))?;
+            from.map_or(Ok(()), |old| check_began_from((&old, epoch), &folder, &ours))?;
             let older = RunId::of_older_run(&Credentials::load(&folder.path(CREDENTIALS))?);
             folder.identify(theirs.id.or(Some(older)), None).map(|id| Subject { id: Some(id), ..ours })
         })?;

@@ -172,7 +172,7 @@ def _schedules(scheduler: Any, optimizer: optim.Optimizer, epochs: int) -> list[
         raise UnsupportedOperationError(
             f"`scheduler` is {type(scheduler).__name__}: use one of torch's that depends only on "
             "the epoch. To lower the rate on a plateau, stop with `Training(patience=...)`, and go "
-            "on with `train(from_run=...)`"
+            'on at a lower rate with `train(from_run=..., epoch="best")`'
         )
     is_named = type(scheduler) in _SCHEDULES
     is_used = getattr(scheduler, "last_epoch", 0)

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use stratum_archive::Which;
 use stratum_job::Job;
 
 use crate::arguments::folder;
@@ -19,14 +20,17 @@ pub struct Args {
     /// Go on from this run, as `train --from` does. If the job's own run has done so, it is from the same epoch.
     #[arg(long, value_name = "OLD_RUN")]
     from: Option<PathBuf>,
+    /// Which of that run's epochs to go on from [default: the latest]
+    #[arg(long, requires = "from", value_name = "N|best")]
+    epoch: Option<Which>,
 }
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     let progress = Progress::new(&job.training)?;
-    let commit_log =
-        stratum_submit::train_alone(&job, &args.run, args.from.as_deref(), |record| progress.saved(record))?;
+    let from = args.from.as_deref().map(|old| (old, args.epoch.unwrap_or_default()));
+    let commit_log = stratum_submit::train_alone(&job, &args.run, from, |record| progress.saved(record))?;
     progress.finish(&commit_log);
     Ok(())
 }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Result, anyhow};
+use stratum_archive::Which;
 use stratum_cluster::run_folder::{ROSTER, RunFolder};
 use stratum_job::{Job, Launcher};
 use stratum_report::tensorboard;
@@ -34,9 +35,13 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "MACHINES")]
     gone: Vec<String>,
     /// Begin this new run with another's epochs and optimizer state, up to its latest or to the last before a wrong one.
-    /// The rate, the schedule, the precision and the build may differ.
+    /// The rate, the schedule, the precision and the build may differ, and the dataset may be one that was imported --like
+    /// that run's.
     #[arg(long, visible_alias = "salvage", value_name = "OLD_RUN")]
     from: Option<PathBuf>,
+    /// Which of that run's epochs to go on from [default: the latest]
+    #[arg(long, requires = "from", value_name = "N|best")]
+    epoch: Option<Which>,
 }
 
 /// Runs the command.
@@ -44,8 +49,9 @@ pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     warn_of_unused(&job);
     let progress = Progress::new(&job.training)?;
-    let Args { redo_lost_epochs: redo_lost, redo_up_to, new_etcd, gone, from, .. } = args;
-    let recovery = Recovery { redo_lost, redo_up_to, new_etcd, gone, from };
+    let Args { redo_lost_epochs: redo_lost, redo_up_to, new_etcd, gone, from, epoch, .. } = args;
+    let recovery =
+        Recovery { redo_lost, redo_up_to, new_etcd, gone, from, from_epoch: epoch.unwrap_or_default() };
     let train = || {
         progress.show(|user| {
             stratum_submit::train(&job, recovery, user).map_err(|error| {

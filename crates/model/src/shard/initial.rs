@@ -46,12 +46,8 @@ impl<'a> Initial<'a> {
     /// Writes the shards of epoch 0 one after another to an empty file, without syncing it, and returns where each is.
     /// The first has the replicated parameters, and each other a range of the tables' rows, unless those are few.
     pub fn write(&self, mut file: &File) -> Result<Vec<Range<u64>>> {
-        let (model, Job { optimizer, training, .. }) = (self.model, self.job);
-        let entries: usize = model.tables().iter().map(|table| model.parameters[table.0].entries()).sum();
-        let bytes = 4 * entries * State::sets(optimizer, training.staleness) as usize;
-        let (rows, parts) = (model.table_rows(), (bytes / SHARD_UNIT_BYTES).isqrt());
-        let (in_first, rows_each) =
-            if parts > 1 { (0, rows.div_ceil(parts.max(FEWEST_PARTS))) } else { (rows, 1) };
+        let (model, rows) = (self.model, self.model.table_rows());
+        let (in_first, rows_each) = self.rows_in_a_shard().map_or((rows, 1), |each| (0, each));
         self.write_first(file, &self.state(Weights::zero_rows, HeldRows::between(0..in_first))?)?;
         let mut ends = vec![0, file.stream_position()?];
         for first in (in_first..rows).step_by(rows_each) {
@@ -60,6 +56,15 @@ impl<'a> Initial<'a> {
             ends.push(file.stream_position()?);
         }
         Ok(ends.windows(2).map(|ends| ends[0]..ends[1]).collect())
+    }
+
+    /// How many of the tables' rows go into one shard, unless they are too few to be cut.
+    pub(super) fn rows_in_a_shard(&self) -> Option<usize> {
+        let (model, Job { optimizer, training, .. }) = (self.model, self.job);
+        let entries: usize = model.tables().iter().map(|table| model.parameters[table.0].entries()).sum();
+        let parts =
+            (4 * entries * State::sets(optimizer, training.staleness) as usize / SHARD_UNIT_BYTES).isqrt();
+        (parts > 1).then(|| model.table_rows().div_ceil(parts.max(FEWEST_PARTS)))
     }
 
     /// Writes the replicated parameters, and some `rows`.
@@ -121,7 +126,7 @@ impl<'a> Initial<'a> {
     }
 
     /// Fills `piece` with a parameter's entries from number `first` on.
-    fn fill(&self, param: Param, first: usize, piece: &mut [f32]) -> Result<()> {
+    pub(super) fn fill(&self, param: Param, first: usize, piece: &mut [f32]) -> Result<()> {
         let parameter = &self.model.parameters[param.0];
         let given = self.given.as_ref().filter(|_| parameter.is_given_by(&self.job.model));
         let Some((file, index)) = given.and_then(|file| Some((file, file.find(&parameter.name)?))) else {

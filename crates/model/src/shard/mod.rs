@@ -5,6 +5,7 @@
 //! Only a node's own state is ever in memory: checking, hashing, exporting and making epoch 0 all go a piece at a time.
 
 mod excerpt;
+mod growth;
 mod index;
 mod initial;
 mod origin;
@@ -20,6 +21,7 @@ use sha2::{Digest, Sha256};
 use stratum_base::Corrupt;
 
 pub use self::excerpt::{Selection, excerpts};
+pub use self::growth::Growth;
 pub use self::initial::{Initial, given_parameters, initial_state, write_initial};
 pub use self::origin::{Numbered, Origin, exported_sha256, without_origin};
 pub use self::rows::TableRows;

@@ -102,13 +102,18 @@ impl Origin {
         self.names.is_some()
     }
 
+    /// The SHA-256 of one of its files of names, if it had that.
+    pub fn digest(&self, file: &str) -> Option<&String> {
+        self.names.as_ref()?.get(file)
+    }
+
     /// Whether each number is known to stand in `dataset` for what it did. Numbers that the user chose are their own names.
     pub fn carries_over(&self, numbered: Numbered, dataset: &Dataset) -> Result<bool> {
         let (meta, ours) = (dataset.meta(), dataset.name_digests()?);
         if self.names.is_none() && self.fingerprint.as_ref() == Some(&meta.fingerprint) {
             return Ok(true);
         }
-        let theirs = |file| self.names.as_ref().and_then(|all| all.get(file));
+        let theirs = |file| self.digest(file);
         // The user orders columns, so they are compared only where both name them.
         let is_same = |file| theirs(file).zip(ours.get(file)).map(|(theirs, ours)| theirs == ours);
         let has_same_columns = |at: usize| {

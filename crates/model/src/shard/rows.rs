@@ -116,28 +116,55 @@ impl<'a> Parts<'a> {
     }
 
     /// Streams the rows of the vertices `kept`, in the order of the ids. It fails at its end if a part is no longer what was checked.
-    pub fn merge(&self, kept: Range<usize>, sink: Sink) -> Result<()> {
-        let readers = self.0.iter().map(|&(shard, index)| RowReader::new(&shard.file, index));
-        let mut readers = readers.collect::<Result<Vec<_>>>()?;
-        let next_of = |reader: &RowReader, part: usize| Some(Reverse((reader.id()?, part)));
-        let mut next =
-            BinaryHeap::from_iter(readers.iter().zip(0..).filter_map(|(it, part)| next_of(it, part)));
-        for expected in 0.. {
-            let Some(Reverse((id, part))) = next.pop() else { break };
-            ensure!(
-                id == expected,
-                Corrupt(format!("the shards do not hold one embedding of vertex {}", id.min(expected)))
-            );
-            if kept.contains(&(id as usize)) {
-                sink(readers[part].row())?;
-            }
-            readers[part].advance()?;
-            next.extend(next_of(&readers[part], part));
+    pub fn merge(self, kept: Range<usize>, sink: Sink) -> Result<()> {
+        let mut merged = self.merged()?;
+        for id in kept {
+            let lack = || Corrupt(format!("the shards do not hold one embedding of vertex {id}"));
+            sink(merged.row_of(id as u32)?.ok_or_else(lack)?)?;
         }
-        readers
-            .iter()
-            .zip(&self.0)
-            .try_for_each(|(reader, &(shard, index))| shard.ensure_unchanged(index, reader.term))
+        merged.finish()
+    }
+
+    /// Begins to read them as one table.
+    pub fn merged(self) -> Result<Merged<'a>> {
+        let readers = self.0.iter().map(|&(shard, index)| RowReader::new(&shard.file, index));
+        let readers = readers.collect::<Result<Vec<_>>>()?;
+        let next = readers.iter().zip(0..).filter_map(|(it, part)| Some(Reverse((it.id()?, part)))).collect();
+        Ok(Merged { parts: self, readers, next, passed: 0 })
+    }
+}
+
+/// Reads the parts of a table in the order of the ids, with one piece of each in memory.
+pub(super) struct Merged<'a> {
+    parts: Parts<'a>,
+    readers: Vec<RowReader<'a>>,
+    /// The id at hand in each part that has more.
+    next: BinaryHeap<Reverse<(u32, usize)>>,
+    passed: u32,
+}
+
+impl Merged<'_> {
+    /// Passes the rows before that of `wanted`, and gives that unless the table has ended.
+    pub fn row_of(&mut self, wanted: u32) -> Result<Option<&[f32]>> {
+        while let Some(&Reverse((id, part))) = self.next.peek() {
+            let lack = || format!("the shards do not hold one embedding of vertex {}", id.min(self.passed));
+            ensure!(id == self.passed, Corrupt(lack()));
+            if id == wanted {
+                return Ok(Some(self.readers[part].row()));
+            }
+            self.next.pop();
+            self.readers[part].advance()?;
+            self.next.extend(self.readers[part].id().map(|id| Reverse((id, part))));
+            self.passed += 1;
+        }
+        Ok(None)
+    }
+
+    /// Passes the rest, and fails if a part is no longer what was checked.
+    pub fn finish(mut self) -> Result<()> {
+        self.row_of(u32::MAX)?;
+        let mut parts = self.readers.iter().zip(&self.parts.0);
+        parts.try_for_each(|(reader, &(shard, index))| shard.ensure_unchanged(index, reader.term))
     }
 }
 

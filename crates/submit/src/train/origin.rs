@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use stratum_archive::{Archive, Place, Predecessor, record_of};
+use stratum_archive::{Archive, Place, Predecessor, Which, record_of};
 use stratum_base::{BadInput, bad_input};
 use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Inherited, Subject};
@@ -14,11 +14,11 @@ use stratum_cluster::run_folder::{
 };
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
-use stratum_protocol::Epoch;
 use stratum_protocol::backup::Restored;
 use stratum_protocol::store::Disk;
 use stratum_wire::Credentials;
 
+use super::old_run::OldRun;
 use crate::backup::check_names_of;
 use crate::names::record_names;
 
@@ -60,25 +60,31 @@ pub fn is_copy(folder: &RunFolder, earlier: &Job) -> bool {
     keys(folder).is_some_and(|ours| Some(ours) == keys(&original)) && !folder.is_at(&original.0)
 }
 
-/// The `old` run, unless `subject` cannot go on from its latest or its `epoch` with this `dataset`.
-pub fn predecessor(
-    old: &Path,
-    epoch: Option<Epoch>,
-    subject: &Subject,
-    dataset: &Dataset,
-) -> Result<Predecessor> {
-    let predecessor = Predecessor::open(old, epoch, subject)?;
-    check_names_of(predecessor.names()?, dataset, &RunFolder(old.into())).map(|()| predecessor)
+/// The `old` run, unless `subject` cannot go on from that `epoch` with this `dataset`.
+pub fn predecessor(old: &Path, epoch: Which, subject: &Subject, dataset: &Dataset) -> Result<Predecessor> {
+    let mut predecessor = Predecessor::open(old, epoch, subject)?;
+    if let Some(theirs) = predecessor.old() {
+        match (OldRun { path: old, subject: theirs, origin: predecessor.origin() })
+            .growth(subject, dataset)?
+        {
+            None => subject.check_goes_on_from(theirs, old)?,
+            growth => predecessor.growth = growth,
+        }
+    }
+    if predecessor.growth.is_none() {
+        check_names_of(predecessor.names()?, dataset, &RunFolder(old.into()))?;
+    }
+    Ok(predecessor)
 }
 
 /// Gives the locked `folder` the epochs of the `old` run, all at once. Returns its subject with them, and what to tell.
 pub fn inherit(
-    old: &Path,
+    (old, epoch): (&Path, Which),
     folder: &RunFolder,
     subject: &Subject,
     dataset: &Dataset,
 ) -> Result<(Subject, String)> {
-    let mut predecessor = predecessor(old, None, subject, dataset)?;
+    let mut predecessor = predecessor(old, epoch, subject, dataset)?;
     let id = subject.id.as_ref().context("the run has no id")?;
     folder.write_durably(JOB, &subject.job)?;
     let (draft, home) = (format!(".weights-{}", id.run), store_at(&folder.0).0);
@@ -98,7 +104,11 @@ pub fn inherit(
         anyhow::Ok(subject)
     };
     let subject = fill().inspect_err(|_| _ = home.remove(&draft))?;
-    let news = format!("the run goes on after epoch {} of {}", subject.inherited_epoch(), old.display());
+    let mut news = format!("the run goes on after epoch {} of {}", subject.inherited_epoch(), old.display());
+    if predecessor.growth.is_some() {
+        news +=
+            ". It has another dataset, so what is new there was drawn, and the best epoch is sought afresh";
+    }
     Ok((subject, news))
 }
 
@@ -113,8 +123,17 @@ pub fn came_from(inherited: &Inherited, old: &Path) -> bool {
     }
 }
 
-/// Fails unless the run began from `old`.
-pub fn check_began_from(old: &Path, folder: &RunFolder, subject: &Subject) -> Result<()> {
+/// Fails unless the run began from `old`, and from that `epoch` if it has a number. The latest and the best may have changed.
+pub fn check_began_from((old, epoch): (&Path, Which), folder: &RunFolder, subject: &Subject) -> Result<()> {
+    if let (Which::Number(named), Some(Inherited { epoch, .. })) = (epoch, &subject.inherited)
+        && named != *epoch
+    {
+        bad_input!(
+            "the run in {} has begun already, from epoch {epoch} and not {named}; name a new `run`, or leave out --epoch to \
+             resume it",
+            folder.0.display()
+        );
+    }
     let did = match &subject.inherited {
         Some(inherited) => came_from(inherited, old),
         // Earlier builds did not say from where.

@@ -1,0 +1,207 @@
+"""`--from` on a dataset that was imported `--like` the run's, and `--epoch`."""
+
+import shutil
+import time
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
+import graphs
+from faults import status
+from harness import Run, grid
+from stratum import Dataset
+from test_from import contents, reference_from, successor
+from test_like import NEW, OLD
+from test_passes import job_by_hand, join
+from weeks import CLASSES, RELATIONS, imported, with_kinds, with_labels, with_pairs
+
+LEARNED = {"embeddings": "learned", "num_layers": 2}
+
+
+def state_by_name(run: Run, epoch: int, dataset) -> dict:
+    """Each tensor of an epoch's shards, and each row of its tables under its vertex's id."""
+    state, ids = {}, Dataset(dataset).ids()
+    for shard in run.folder.glob(f"**/epochs/{epoch:06}/*.safetensors"):
+        for name, tensor in (tensors := load_file(shard)).items():
+            if name.startswith("rows."):
+                state |= {
+                    (name, ids[at]): row for at, row in zip(tensors["__ids__"], tensor, strict=True)
+                }
+            elif not name.startswith("__"):
+                state[name, None] = tensor
+    return state
+
+
+def next_week(lab, old, source, **changes):
+    dataset = imported(lab, source, "--like", old.tables["dataset"])
+    return successor(lab, old, 8, dataset=str(dataset), **changes)
+
+
+@pytest.mark.parametrize("task", ["classes", "pairs"])
+def test_what_stays_keeps_its_bits_and_only_what_is_new_is_drawn(lab, task):
+    if task == "classes":
+        sources = with_labels(lab, OLD), with_labels(lab, NEW, 1, classes=CLASSES[::-1])
+        tables = {"model": LEARNED, "training": {"staleness": 1, "batches_per_epoch": 2}}
+    else:
+        sources = with_pairs(lab, OLD), with_pairs(lab, NEW, 1, RELATIONS)
+        # So wide that the table is cut into shards.
+        model = LEARNED | {"decoder": "distmult_reciprocal", "hidden_channels": 288}
+        tables = {"model": model, "training": {"precision": "int8"}}
+    old = lab.job(imported(lab, sources[0]), **tables, **grid(2, 2))
+    before = contents(lab.train(old))
+    new = next_week(lab, old, sources[1], **grid(3, 1))
+    was = state_by_name(old.run, 6, old.tables["dataset"])
+    shutil.rmtree(old.tables["dataset"])
+    assert "after epoch 6" in lab.stratum("train", new, "--from", old.run).stderr
+    now = state_by_name(new.run, 6, new.tables["dataset"])
+    assert {id for _, id in now} == {None, *(f"P{it}" for it in NEW)}
+    assert {name for name, _ in now} == {name for name, _ in was}
+
+    drawn = successor(lab, new, 0)
+    first, ids = lab.export(lab.reference(drawn)), list(Dataset(new.tables["dataset"]).ids())
+    resized = set()
+    for (name, id), tensor in now.items():
+        expected = first[parameter := name.removeprefix("rows.").split(".", 2)[2]]
+        expected = (expected[ids.index(id)] if id else expected) * ("moment" not in name)
+        if (kept := was.get((name, id))) is not None and kept.shape == tensor.shape:
+            expected = kept
+        elif kept is not None:
+            resized.add(parameter)
+            expected[[0, 1, 2] if task == "classes" else [0, 1, 2, 4, 5, 6]] = kept
+        elif name.startswith("rows.moment.2"):
+            squares = np.array([it for key, it in was.items() if key[0] == name and key in now])
+            expected = np.full_like(tensor, tensor[0])
+            assert tensor[0] == pytest.approx(np.exp(np.log(squares[squares > 0]).mean()), 0.05, 0)
+        assert np.array_equal(tensor, expected), (name, id)
+    assert len(resized) == (2 if task == "classes" else 1)
+
+    assert [(it[0], it[3] is None) for it in new.run.history()] == [
+        (6, True),
+        (7, True),
+        (8, False),
+    ]
+    assert status(lab, new.run)["best"]["epoch"] == 8
+    assert new.run.history() == reference_from(lab, new, old).history()
+    lab.stratum("verify", new.run)
+    assert contents(old.run) == before
+
+
+def test_with_one_label_of_a_test_vertex_mended_the_weights_go_on_as_they_would_have(lab):
+    tables = {
+        "model": LEARNED,
+        "optimizer": {"predict_weights": True},
+        "training": {"staleness": 2},
+    }
+    old = lab.job(imported(lab, with_labels(lab, OLD)), **tables, **grid(2, 2))
+    lab.train(old)
+    new = next_week(
+        lab, old, with_labels(lab, OLD, 1, label=lambda it: CLASSES[(it + (it == 4)) % 3])
+    )
+    assert "another dataset" in lab.stratum("train", new, "--from", old.run).stderr
+    unbroken = lab.reference(successor(lab, old, 8)).history()
+    assert [it[:3] for it in new.run.history()] == [it[:3] for it in unbroken[5:]]
+
+
+def test_soap_begins_anew_only_for_a_matrix_that_has_grown(lab):
+    old = lab.job(imported(lab, with_labels(lab, OLD)), model=LEARNED, optimizer={"kind": "soap"})
+    lab.train(old)
+    new = next_week(lab, old, with_labels(lab, NEW, 1, classes=CLASSES), **grid(2, 2))
+    lab.stratum("train", new, "--from", old.run)
+    was, now = (state_by_name(it.run, 6, it.tables["dataset"]) for it in (old, new))
+    moments = [key for key in now if key[0].startswith("moment.") and "head.bias" not in key[0]]
+    assert sum("moment.3" in name for name, _ in moments) > 2
+    for key in moments:
+        assert not now[key].any() if "head" in key[0] else np.array_equal(now[key], was[key]), key
+    assert new.run.history() == reference_from(lab, new, old).history()
+
+
+def test_weeks_may_be_skipped_and_chained_through_kills_and_backups(lab):
+    old = lab.job(imported(lab, with_kinds(lab, range(40), OLD)), model=LEARNED, **grid(2, 1))
+    lab.train(old.update(training={"backup": "first"}))
+    skipped = next_week(
+        lab, old, with_kinds(lab, range(2, 45), NEW, 1), training={"backup": "second"}
+    )
+    new = next_week(lab, skipped, with_kinds(lab, range(5, 50), NEW[20:], 2, ("protein", "drug")))
+    for sign in (".weights-*/.weights-*", ".weights-*/incoming/*", "kept", "assignment.json"):
+        train = lab.start("train", new, "--from", "first")
+        while train.poll() is None and not any(new.run.folder.glob(sign)):
+            time.sleep(0.001)
+        train.kill()
+        train.wait()
+    lab.stratum("train", new, "--from", "first")
+    assert new.run.history() == reference_from(lab, new, old).history()
+    was, now = (state_by_name(it.run, 6, it.tables["dataset"]) for it in (old, new))
+    both = was.keys() & now.keys()
+    assert len(both) > 900 and all(np.array_equal(was[it], now[it]) for it in both)
+
+    shutil.rmtree(new.run.folder)
+    lab.stratum("train", new.update(training={"epochs": 9}), "--redo-lost-epochs")
+    for place in (new.run, "second"):
+        lab.stratum("verify", place)
+    last = next_week(
+        lab, new, with_kinds(lab, range(5, 55), NEW), training={"epochs": 10, "backup": None}
+    )
+    assert "after epoch 9" in lab.stratum("train", last, "--from", new.run).stderr
+
+
+def test_on_machines_that_are_started_by_hand(lab):
+    old = job_by_hand(lab).update(dataset=str(imported(lab, with_labels(lab, OLD))), model=LEARNED)
+    join(lab, old, train := lab.start("train", old), "ab")
+    train.finish()
+    new = next_week(lab, old, with_labels(lab, NEW, 1), training={"epochs": 30})
+    join(lab, new, train := lab.start("train", new, "--from", old.run), "cd")
+    train.finish()
+    assert new.run.history() == reference_from(lab, new, old).history()
+
+
+def test_what_the_weights_would_misread_is_refused_by_name(lab):
+    old = lab.job(dataset := imported(lab, with_labels(lab, OLD)), model={"embeddings": "random"})
+    lab.train(old)
+    grown, like = with_labels(lab, range(320), 1), ["--like", dataset]
+    renamed = with_labels(lab, OLD, mass=None, charge=lambda it: it % 2)
+    for words, arguments, changes in [
+        (f"`stratum import SOURCE... NEW --like {dataset}`", grown, {}),
+        ("random embedding", [*with_labels(lab, NEW), *like], {}),
+        ("without --normalize-features", [*grown, *like, "--normalize-features"], {}),
+        ("its columns of features (encoder", [*renamed, *like], {}),
+        ("its classes (head", [*with_labels(lab, OLD, classes=("a", "b", "c")), *like], {}),
+        ("has 2;", [*with_labels(lab, OLD, charge=lambda it: it % 2), *like], {}),
+        ("has pairs to predict", [*with_pairs(lab, OLD), *like], {}),
+        ("`model.hidden_channels`", [*grown, *like], {"model": {"hidden_channels": 9}}),
+        ("`optimizer.kind`", [*grown, *like], {"optimizer": {"kind": "sgd"}}),
+    ]:
+        new = successor(lab, old, dataset=str(imported(lab, arguments)), **changes)
+        assert words in lab.stratum("train", new, "--from", old.run, code=2).stderr
+        assert not new.run.folder.exists()
+    lab.stratum("train", next_week(lab, old, grown), "--from", old.run)
+
+
+def test_the_best_epoch_or_any_kept_one_can_be_gone_on_from(lab):
+    training = {"epochs": 60, "eval_every": 1, "patience": 5, "keep_epochs": 2}
+    old = lab.job(lab.dataset(graphs.messy()), training=training, optimizer={"lr": 0.3})
+    latest, best = lab.train(old).latest_epoch(), status(lab, old.run)["best"]["epoch"]
+    assert latest == best + 5
+    spent = successor(lab, old, 60)
+    assert "--epoch best" in lab.stratum("train", spent, "--from", old.run).stderr
+    assert spent.run.latest_epoch() == latest
+
+    same, lower = successor(lab, old, 60), successor(lab, old, 60, optimizer={"lr": 0.003})
+    lab.stratum("train", same, "--from", old.run, "--epoch", best)
+    assert same.run.history() == old.run.history()
+    lab.stratum("train", lower, "--from", old.run, "--epoch=best")
+    assert lower.run.history()[:best] == old.run.history()[:best]
+    assert lower.run.history()[best] != old.run.history()[best]
+    assert lower.run.history() == reference_from(lab, lower, old).history()
+
+    refused = successor(lab, old, 60)
+    for job, epoch, words in [
+        (refused, best + 1, "no longer kept"),
+        (refused, 99, "is not saved"),
+        (refused, "worst", "best or latest"),
+        (same, latest, f"from epoch {best} and not {latest}"),
+    ]:
+        assert (
+            words in lab.stratum("train", job, "--from", old.run, "--epoch", epoch, code=2).stderr
+        )
+    assert not refused.run.folder.exists()

@@ -7,7 +7,9 @@
 It needs root and iproute2. The machines divide the cores that it may use, or share them if they
 are too few. Each has one link to its rack's bridge, and each rack one uplink, capped each way.
 `--unevenness` draws every link's rate anew several times a second, and pauses.py explains
-`--pauses`. Each machine has one partition in one stage, unless the plan is `--unpinned`.
+`--pauses`. With `--delay-ms` a machine's packets pass through a process (tunnel.c, which needs
+`cc`), which is paused with the machine. Each machine has one partition in one stage, unless the
+plan is `--unpinned`.
 Further options are those of on_machines.py. It prints the tables of where_time_goes.py, in which
 a paused machine counts as idle.
 """
@@ -21,6 +23,7 @@ import tempfile
 import threading
 import time
 from dataclasses import dataclass
+from io import FileIO
 from itertools import product
 from pathlib import Path
 
@@ -30,6 +33,7 @@ from on_machines import add_turn_options, machine_name, rack_of
 from runs import BINARY, write_job
 
 SWITCH = "192.0.2.254"
+TUNNEL = "/run/tunnel"
 REDRAW_SECONDS = 0.25
 OWN_PROCESSES = ["unshare", "--pid", "--mount-proc", "--kill-child"]
 
@@ -44,14 +48,23 @@ class Machine:
     address: str
     cores: list[int]
     rack: str
+    tunnel: subprocess.Popen | None = None
 
-    def plug_in(self, mtu: int) -> None:
+    def plug_in(self, mtu: int, delay_ms: float | None) -> None:
         name = self.name
         sh(f"ip netns add {name}")
-        sh(f"ip link add {name} mtu {mtu} type veth peer name eth0 mtu {mtu} netns {name}")
-        sh(f"ip link set {name} master {self.rack} up")
-        for step in (f"addr add {self.address}/24 dev eth0", "link set eth0 up", "link set lo up"):
+        if delay_ms is None:
+            sh(f"ip link add {name} type veth peer name eth0 netns {name}")
+        else:
+            # A packet passes through both machines' tunnels.
+            command = [TUNNEL, name, str(round(500 * delay_ms))]
+            self.tunnel = subprocess.Popen(command, stdout=subprocess.PIPE)
+            if not (self.tunnel.stdout and self.tunnel.stdout.readline()):
+                sys.exit(1)
+        sh(f"ip link set {name} mtu {mtu} master {self.rack} up")
+        for step in (f"addr add {self.address}/24 dev eth0", f"link set eth0 mtu {mtu} up"):
             sh(f"ip -n {name} {step}")
+        sh(f"ip -n {name} link set lo up")
 
     def start(self, command: list[str]) -> subprocess.Popen:
         """The command sees only its own processes, as on a machine of its own."""
@@ -59,8 +72,11 @@ class Machine:
         return subprocess.Popen(["ip", "netns", "exec", self.name, *OWN_PROCESSES, *pinned])
 
 
-def lay_network(count: int, racks: int, mtu: int) -> list[Machine]:
+def lay_network(count: int, racks: int, mtu: int, delay_ms: float | None) -> list[Machine]:
     sh("mount -t tmpfs tmpfs /run")
+    if delay_ms is not None:
+        source = Path(__file__).with_name("tunnel.c")
+        subprocess.run(["cc", "-O2", "-o", TUNNEL, source], check=True)
     sh("ip link set lo up")
     sh(f"ip link add switch up mtu {mtu} type bridge")
     sh(f"ip address add {SWITCH}/24 dev switch")
@@ -81,12 +97,12 @@ def lay_network(count: int, racks: int, mtu: int) -> list[Machine]:
         for at in range(count)
     ]
     for machine in machines:
-        machine.plug_in(mtu)
+        machine.plug_in(mtu, delay_ms)
     return machines
 
 
 def shaping(device: str, rate: float, queue: str) -> str:
-    limits = f"rate {round(8000 * rate)}kbit burst 256kb limit {queue}"
+    limits = f"rate {round(8000 * rate)}kbit burst 256kb {queue}"
     return f"qdisc replace dev {device} root tbf {limits}"
 
 
@@ -129,7 +145,9 @@ def run_everywhere(machines: list[Machine], shared: list[str], options: argparse
         process.pid: pauses.Dealer(own, options.pause_ms / 1000, seed)
         for seed, (process, own) in enumerate(zip(processes, losses, strict=False))
     }
-    for dealer in dealers.values():
+    for machine, dealer in zip(machines, dealers.values(), strict=False):
+        if machine.tunnel:
+            dealer.others.append(FileIO(os.pidfd_open(machine.tunnel.pid)))
         dealer.start()
     while submitter.poll() is None:
         pauses.find_families(dealers)
@@ -148,6 +166,8 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=85, help="each link's MB/s")
     parser.add_argument("--unevenness", type=float, default=0.3, help="as a share of the rate")
     parser.add_argument("--mtu", type=int, default=60_000)
+    parser.add_argument("--delay-ms", type=float, help="of a packet from one machine to another")
+    parser.add_argument("--packet-bytes", type=int, default=0, help="that each packet counts more")
     parser.add_argument("--queue", default="16mb", help="of each link; slow ones need less")
     parser.add_argument("--oversubscription", type=float, default=4, help="of each rack's uplink")
     parser.add_argument("--pauses", metavar="TRACE", help="a CSV file, or `drawn`")
@@ -161,11 +181,12 @@ def main() -> None:
         # Namespaces of its own end with it, and so does every process in them.
         os.execvp("unshare", [*OWN_PROCESSES, "--net", sys.executable, *sys.argv])
 
-    machines = lay_network(options.machines, options.racks, options.mtu)
+    machines = lay_network(options.machines, options.racks, options.mtu, options.delay_ms)
     uplink = options.rate * options.machines / options.racks / options.oversubscription
+    queue = f"limit {options.queue} overhead {options.packet_bytes}"
     for rack, way in product(range(options.racks if options.racks > 1 else 0), ("up", "down")):
-        sh("tc " + shaping(f"r{rack}{way}", uplink, options.queue))
-    caps = (machines, options.rate, options.unevenness, options.queue)
+        sh("tc " + shaping(f"r{rack}{way}", uplink, queue))
+    caps = (machines, options.rate, options.unevenness, queue)
     threading.Thread(target=cap_links, args=caps, daemon=True).start()
     with tempfile.TemporaryDirectory() as name:
         folder, first = Path(name), options.rival[0].binary if options.rival else str(BINARY)

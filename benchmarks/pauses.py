@@ -75,13 +75,15 @@ class Dealer(threading.Thread):
         self.due_seconds = self.stopped_seconds = self.excess_seconds = 0.0
         # Unlike a number, a descriptor never signals a stranger who has taken a dead one's pid.
         self.family: list[FileIO] = []
+        #: Processes that stop with the family.
+        self.others: list[FileIO] = []
 
     def pause(self, seconds: float) -> None:
         """Sleeps last too long. If those of pauses do so by more, some pauses are left out."""
         if self.excess_seconds >= seconds:
             self.excess_seconds -= seconds
             return
-        family, began = self.family, time.monotonic()
+        family, began = self.family + self.others, time.monotonic()
         for order, wait in ((signal.SIGSTOP, seconds), (signal.SIGCONT, 0)):
             for member in family:
                 with suppress(ProcessLookupError):

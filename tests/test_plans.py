@@ -186,6 +186,26 @@ def test_a_random_job_runs_at_the_tightest_cap_as_predicted(lab, seed, precision
         assert max(seen["bytes_between_nodes"]) <= plan["bytes_between_nodes"]
 
 
+def test_guessed_scales_on_many_links_keep_the_bits_and_the_bounds_through_a_crash(lab):
+    dataset = lab.fresh("dataset")
+    lab.stratum("generate", dataset, "--vertices=8000", "--edges=80000", "--features=8")
+    cluster = {"nodes": 25, "machines": 3, "memory": "1GB", "link_rate": "100MB/s"}
+    job = lab.job(
+        dataset,
+        model={"kind": "gcnii", "num_layers": 3, "hidden_channels": 40, "dropout": 0.0},
+        training={"epochs": 5, "eval_every": 2},
+        cluster=cluster | RATES,
+        plan={"partitions": 25, "stages": 1, "delta_coding": False, "replan": False},
+    )
+    plan = plan_of(lab, job)
+    assert "wider windows" in [item["name"] for item in plan["memory"]]
+    seen = train_watched(lab, job, kill_a_node=True)
+    epochs = job.run.events("epoch_saved")
+    assert seen["address_space_bytes"] <= plan["peak_node_bytes"]
+    assert max(epoch["bytes_between_nodes"] for epoch in epochs) <= plan["bytes_between_nodes"]
+    assert job.run.history() == lab.reference(job).history()
+
+
 class OnEdges(nn.Module):
     """Its messages read their edges' features."""
 

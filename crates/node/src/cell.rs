@@ -127,7 +127,7 @@ impl Cell {
             sums: Sums::new(model, layers.clone(), &layout)?,
             means: Guarded::new(Means::new()),
             packed: Packed::new(layout.packed_words)?,
-            scales: Scales::new(&part, layout.scales_a_row),
+            scales: Scales::new(&part, &layout),
             hub_sums: vec![0.0; layout.hub_words],
             told: vec![0.0; layout.told_words],
             fetcher: Fetcher::new(layout.fetching.rows, layout.fetching.words)?,

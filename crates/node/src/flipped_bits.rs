@@ -67,6 +67,7 @@ pub(crate) fn cell_on(
         parked: Vec::new(),
         delta_coding: false,
         uncoded_eighths: 0,
+        wider_window_bytes: 0,
         racks: Default::default(),
         crossing: Vec::new(),
         cells: vec![stratum_plan::Cell { machine: 0, threads: 1 }],

@@ -15,7 +15,7 @@ use anyhow::Result;
 use stratum_base::timeouts::POLL;
 use stratum_base::{NodeId, Partition, Stage};
 use stratum_control::Start;
-use stratum_plan::{LINK_BYTES, Racks, STACK_BYTES, TLS_LINK_BYTES};
+use stratum_plan::{LINK_BYTES, PACKED_COLUMN_BYTES, Racks, STACK_BYTES, TLS_LINK_BYTES};
 use stratum_wire::{
     Channel, FRAME_OVERHEAD_BYTES, Incoming, Listener, Outgoing, is_this_host, keep_connected,
 };
@@ -28,9 +28,6 @@ const _: () = assert!(
     Channel::memory_bytes(false) <= LINK_BYTES && Channel::memory_bytes(true) <= TLS_LINK_BYTES,
     "the budget must cover a link"
 );
-
-/// About what a float32 sum's column takes in a frame.
-const PACKED_COLUMN_BYTES: usize = 2;
 
 /// The link with one node.
 pub(crate) struct Peer {
@@ -105,20 +102,27 @@ impl Peer {
     }
 }
 
-/// Deals a node's spare window out to the links that carry many `sums` one way. Returns each partition's bytes.
+/// Deals a node's spare window out to its links, which carry so many `rows` one way in an exchange, and have a `window`
+/// each. Returns each partition's bytes.
 ///
-/// A link carries a window in each round trip, and that takes long if a host pauses either machine. Two partitions that
-/// share a community send each other many windows of sums, and all others would wait for them.
-fn spare_windows(Cell { part, layout, .. }: &Cell, sums: impl Fn(&Routes, Partition) -> usize) -> Vec<usize> {
-    let excess = Vec::from_iter((0..part.first_ranks.len() as u32 - 1).map(Partition).map(|other| {
-        let most = sums(part.routes(false), other).max(sums(part.routes(true), other));
-        (PACKED_COLUMN_BYTES * layout.exchanging.width * most).saturating_sub(2 * layout.window_bytes)
+/// A link carries a window in each round trip, and that takes long if a host pauses either machine. All others would
+/// wait for the link that needs most round trips, so that number is made as small as it can be.
+fn spare_windows(
+    Cell { part, layout, .. }: &Cell,
+    window: usize,
+    rows: impl Fn(&Routes, Partition) -> usize,
+) -> Vec<usize> {
+    let loads = Vec::from_iter((0..part.first_ranks.len() as u32 - 1).map(Partition).map(|other| {
+        let most = rows(part.routes(false), other).max(rows(part.routes(true), other));
+        PACKED_COLUMN_BYTES * layout.exchanging.width * most
     }));
-    let (spare, all) = (layout.spare_window_bytes, excess.iter().sum::<usize>());
-    excess
-        .iter()
-        .map(|&bytes| (bytes as u128 * spare as u128 / all.max(spare).max(1) as u128) as usize)
-        .collect()
+    let lacking =
+        |trips: usize| Vec::from_iter(loads.iter().map(|load| (load / trips).saturating_sub(window)));
+    let trips = std::iter::successors(Some(1), |trips| Some(trips + 1 + trips / 8));
+    trips
+        .map(lacking)
+        .find(|more| more.iter().sum::<usize>() <= layout.spare_window_bytes)
+        .expect("at last none lacks any")
 }
 
 /// All of a node's links.
@@ -147,8 +151,9 @@ impl Mesh {
     ) -> Result<(Self, JoinHandle<()>)> {
         let (plan, me) = (&cell.setup.plan, cell.setup.node);
         let (partition, stage) = plan.cell_of(me);
-        let more_unread =
-            spare_windows(cell, |routes, from| routes.awaited(from, 0..cell.part.owned_rows()).len());
+        let more_unread = spare_windows(cell, cell.layout.unread_bytes, |routes, from| {
+            routes.awaited(from, 0..cell.part.owned_rows()).len() + cell.part.mirrors_of(from).len()
+        });
         let peer = |node: NodeId| {
             let (machine, address) = (plan.cells[node.index()].machine, start.peers[node.index()]);
             let is_remote = machine != plan.cells[me.index()].machine;
@@ -199,7 +204,9 @@ impl Mesh {
 
     /// Widens the windows of the links that send most. That is known only once the replicas have swapped their edges.
     pub fn widen_windows(&self, cell: &Cell) {
-        let more = spare_windows(cell, |routes, to| routes.lists_for(cell.part.ranks_of(to)).len());
+        let more = spare_windows(cell, cell.layout.window_bytes, |routes, to| {
+            routes.lists_for(cell.part.ranks_of(to)).len() + cell.part.totals_for(to).len()
+        });
         for (replica, bytes) in self.replicas.iter().zip(more).filter(|&(_, bytes)| bytes > 0) {
             replica.iter().for_each(|peer| peer.link.widen_window(bytes));
         }

@@ -76,6 +76,7 @@ fn random_plan(
         parked: Vec::new(),
         delta_coding: (partitions + cuts.len()) % 3 < 2,
         uncoded_eighths: [0, 3][partitions % 2],
+        wider_window_bytes: [0, 1, 1, 1][(partitions + layers) % 4] << 20,
         layers: cuts.windows(2).map(|ends| ends[0]..ends[1]).collect(),
         unsaved_epochs: stratum_plan::MOST_UNSAVED_EPOCHS,
     };

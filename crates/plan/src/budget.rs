@@ -127,6 +127,8 @@ pub struct Demand<'a> {
     pub delta_coding: bool,
     /// [`Plan::uncoded_eighths`](crate::Plan::uncoded_eighths).
     pub uncoded_eighths: u8,
+    /// [`Plan::wider_window_bytes`](crate::Plan::wider_window_bytes).
+    pub wider_window_bytes: u32,
     /// The node's threads.
     pub threads: usize,
     /// Whether its links are encrypted.
@@ -170,6 +172,7 @@ impl<'a> Workload<'a> {
             largest_tile_edges: plan.largest_tile_edges,
             delta_coding: plan.delta_coding,
             uncoded_eighths: plan.uncoded_eighths,
+            wider_window_bytes: plan.wider_window_bytes,
             threads: plan.cells[node.index()].threads,
             tls,
         }
@@ -197,6 +200,8 @@ pub struct Layout {
     pub unread_bytes: usize,
     /// What the links that carry most may have beyond that, all together. It counts for both of those.
     pub spare_window_bytes: usize,
+    /// Whether some sums leave on a guess of their scale.
+    pub guesses_scales: bool,
     /// The most scales that any sum has for one vertex.
     pub scales_a_row: usize,
     /// Words for what other partitions' vertices tell of the sums that are made for them.
@@ -325,6 +330,7 @@ impl Demand<'_> {
             scales_a_row: outline.scales_a_row,
             window_bytes: share_of(ALL_WINDOWS_BYTES),
             spare_window_bytes: self.spare_window_bytes(),
+            guesses_scales: self.wider_window_bytes > 0,
             unread_bytes: share_of(if self.tls { ALL_UNREAD_BYTES } else { ALL_WINDOWS_BYTES }),
             told_words: outline.told_words * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
             delta_width,

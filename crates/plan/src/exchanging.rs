@@ -4,6 +4,7 @@ use stratum_graph::Meta;
 use stratum_kernels::{Pages, packing};
 
 use crate::budget::{Demand, HANDOFF_WORDS, heap_bytes};
+use crate::grid::Counts;
 
 /// The most lists of neighbours that are summed apart from the rest.
 pub const MOST_LONG_LISTS: usize = 32;
@@ -29,7 +30,16 @@ const LEAST_FRAME_WORDS: usize = 16 << 10;
 const MOST_FRAME_WORDS: usize = 96 << 10;
 
 /// With more partitions than this, a link's even share of the windows is too small for one that carries much.
-const FEW_PARTITIONS: u32 = 24;
+pub const FEW_PARTITIONS: u32 = 24;
+
+/// About what a float32 sum's column takes in a frame, in the first epochs.
+pub const PACKED_COLUMN_BYTES: usize = 3;
+
+/// Bounds on what a node's windows are widened by, all together.
+const WIDER_BYTES: [u64; 2] = [1 << 20, 48 << 20];
+
+/// A window's bytes are in the sender's copy, and in the kernel at both ends.
+const COPIES_OF_A_WINDOW: u64 = 3;
 
 /// A small partition gets smaller chunks, so that each thread has this many.
 const CHUNKS_A_THREAD: usize = 8;
@@ -74,7 +84,22 @@ pub struct Exchanging {
     pub held_words: usize,
 }
 
+/// The room for guessed scales.
+fn guess_bytes(counts: &Counts) -> u64 {
+    heap_bytes(counts.forward.rows_out.max(counts.backward.rows_out))
+}
+
 impl Exchanging {
+    /// The [wider windows](crate::Plan::wider_window_bytes) that hold a whole exchange of any of these partitions, as far
+    /// as `spare_bytes` of memory allow. Returns them with the most memory that they take.
+    pub fn wider_windows(counts: &[Counts], width: usize, spare_bytes: u64) -> (u32, u64) {
+        let rows = |it: &Counts| it.forward.rows_out.max(it.backward.rows_out) + it.totals()[0];
+        let [rows, guesses] = [rows, guess_bytes].map(|each| counts.iter().map(each).max().unwrap_or(0));
+        let wanted = (rows * (PACKED_COLUMN_BYTES * width) as u64).clamp(WIDER_BYTES[0], WIDER_BYTES[1]);
+        let bytes = wanted.min(spare_bytes.saturating_sub(guesses) / COPIES_OF_A_WINDOW);
+        if bytes < WIDER_BYTES[0] { (0, 0) } else { (bytes as u32, COPIES_OF_A_WINDOW * bytes + guesses) }
+    }
+
     /// The words in a portion, if no exchange of the stage is wider than `width`.
     fn portion(meta: &Meta, width: usize, partitions: u32) -> usize {
         let (all_words, partitions) = (meta.vertices as usize * width, partitions as usize);
@@ -178,7 +203,8 @@ impl Demand<'_> {
 
     pub(crate) fn spare_window_bytes(&self) -> usize {
         let portion = Exchanging::portion(self.meta, self.outline.widest_exchange, self.partitions);
-        if self.partitions > FEW_PARTITIONS { 4 * self.threads * portion } else { 0 }
+        let usual = if self.partitions > FEW_PARTITIONS { 4 * self.threads * portion } else { 0 };
+        usual + self.wider_window_bytes as usize
     }
 
     /// All but what a relay takes.
@@ -195,6 +221,7 @@ impl Demand<'_> {
             + MOST_LONG_LISTS as u64 * heap_bytes(8 * width)
             + PAGE_NOTE_BYTES * sizes.pages as u64
             + 4 * rows
+            + if self.wider_window_bytes > 0 { guess_bytes(self.counts) } else { 0 }
             + CHUNK_NOTE_BYTES * blocks
             + LINK_NOTE_BYTES * partitions
     }

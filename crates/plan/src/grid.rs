@@ -116,6 +116,10 @@ pub struct Plan {
     /// If so, the eighths of each link's sums that have no references and travel whole, to save memory.
     #[serde(default)]
     pub uncoded_eighths: u8,
+    /// What each node's links may have in flight beyond their usual windows, out of memory that is to spare. With any,
+    /// sums also leave before their scales are known.
+    #[serde(default)]
+    pub wider_window_bytes: u32,
     /// Each node's place, by [`NodeId`].
     pub cells: Vec<Cell>,
     /// How many finished epochs may be waiting to be saved before the nodes wait too. Each takes disk.

@@ -19,7 +19,9 @@ pub use budget::{
     Budget, DISK_BLOCK_BYTES, Demand, HANDOFF_WORDS, LINK_BYTES, Layout, MirrorWidths, PREDICTED_WORDS,
     STACK_BYTES, TLS_LINK_BYTES, Workload, delegated_edge_words,
 };
-pub use exchanging::{CREDITS_A_QUOTA, Exchanging, MOST_LONG_LISTS, SENT_GRADIENT_BYTES};
+pub use exchanging::{
+    CREDITS_A_QUOTA, Exchanging, FEW_PARTITIONS, MOST_LONG_LISTS, PACKED_COLUMN_BYTES, SENT_GRADIENT_BYTES,
+};
 pub use fetching::{BatchSize, Fetching};
 pub use grid::{Cell, Counts, Flow, MOST_UNSAVED_EPOCHS, Plan};
 pub use mirrors::{Choices, Cover, ListedMirrors, MirrorIndex, VertexSet};

@@ -6,9 +6,12 @@ use serde::Serialize;
 use stratum_base::{Stage, progress};
 use stratum_kernels::binned::{BLOCK_SUMS, Block};
 use stratum_kernels::checksum::Seal;
+use stratum_kernels::neighbours::{NARROW_TERMS, most_bits};
 use stratum_kernels::packing::{FLOAT_HEADER_BITS, HEADER_BITS, TRAILER_WORDS};
 use stratum_model::rounding::Harm;
-use stratum_plan::{Counts, Exchanging, HANDOFF_WORDS, SENT_GRADIENT_BYTES, Stash, in_flight};
+use stratum_plan::{
+    Counts, Exchanging, FEW_PARTITIONS, HANDOFF_WORDS, SENT_GRADIENT_BYTES, Stash, in_flight,
+};
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
 use crate::delta_coding::{LINK_BOUND, MOST_SAVED_SHARE, SAVED_BITS, SAVED_OF_TOTALS, SAVED_OF_WANTED};
@@ -157,7 +160,7 @@ impl Layout<'_> {
     pub fn row_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
         let peers = u64::from(self.split.partitions() - 1);
         let ([totals_out, totals_in], mut bytes, meta) =
-            (counts.totals(), [self.credit_bytes(work, counts); 2], &self.graph.meta);
+            (counts.totals(), [self.rare_bytes(work, counts); 2], &self.graph.meta);
         let (width, streams) =
             (work.widest_exchange.unwrap_or(1), peers << u8::from(self.split.sizes.racks.relays()));
         let frame_words = Exchanging::frame_words(meta, width, self.split.partitions());
@@ -187,7 +190,44 @@ impl Layout<'_> {
         bytes
     }
 
-    /// The part of that which it takes only if its totals wait for room, or a relay's do: more credits, and the
+    /// The part of that which it hardly ever takes.
+    fn rare_bytes(&self, work: &Work, counts: &Counts) -> f64 {
+        self.credit_bytes(work, counts) + self.misguessed_bytes(work, counts)
+    }
+
+    /// Whether a node has so many real links that each carries only a few frames, and waiting takes longer than sending.
+    pub fn has_many_links(&self) -> bool {
+        let are_real = self.classes.iter().any(|it| it.allotment.alone.exchanged_byte > 0.0);
+        are_real && self.split.partitions() > FEW_PARTITIONS
+    }
+
+    /// The part that it takes if every guessed scale is wrong. A sum of 2<sup>n</sup> terms then has n + 3 more bits
+    /// a column, and a second header.
+    fn misguessed_bytes(&self, work: &Work, counts: &Counts) -> f64 {
+        if !self.has_many_links() || self.split.sizes.racks.relays() {
+            return 0.0;
+        }
+        let (partitions, width) = (self.split.partitions(), work.widest_exchange.unwrap_or(1));
+        let frames = u64::from(partitions).div_ceil(2);
+        let frame_words = Exchanging::frame_words(&self.graph.meta, width, partitions);
+        let each = [counts.forward, counts.backward].into_iter().enumerate().map(|(way, flow)| {
+            let rows = flow.rows_out.max(flow.rows_in);
+            let guessed = rows.min(frames * Exchanging::frame_rows(frame_words, width) as u64) as f64;
+            let beyond_one =
+                |bits: u64, rows: u64| bits.saturating_sub(u64::from(most_bits(1)) * rows) as f64;
+            let of_terms =
+                beyond_one(flow.bits_out, flow.rows_out).max(beyond_one(flow.bits_in, flow.rows_in));
+            let bits =
+                3.0 * guessed + of_terms.min(f64::from(most_bits(NARROW_TERMS) - most_bits(1)) * guessed);
+            (work.summed_words[way] - work.summed_rounded[way]) * bits / 8.0
+                + (work.packed_pieces[way] + work.exchanges[way]) * guessed
+                + work.exchanges[way]
+                    * (2 * frames * (FRAME_OVERHEAD_BYTES + 4 * (TRAILER_WORDS as u64 + 1))) as f64
+        });
+        each.sum()
+    }
+
+    /// The part that it takes only if its totals wait for room, or a relay's do: more credits, and the
     /// frames that those cut short.
     fn credit_bytes(&self, work: &Work, counts: &Counts) -> f64 {
         let (partitions, relays) = (self.split.partitions(), self.split.sizes.racks.relays());
@@ -205,8 +245,7 @@ impl Layout<'_> {
         let (gradient, most) = (self.gradient_bytes(work), self.exchanged_bytes(work, counts));
         let rows = [counts.forward, counts.backward].map(|flow| [flow.rows_out, flow.rows_in]);
         [0, 1].map(|end| {
-            let packed =
-                self.programs.packed_share * (most[end] - gradient - self.credit_bytes(work, counts));
+            let packed = self.programs.packed_share * (most[end] - gradient - self.rare_bytes(work, counts));
             let totals = SAVED_OF_TOTALS * counts.totals()[end] as f64;
             let saved_bits = |way: usize| {
                 let [sums, answers] = [end, 1 - end].map(|end| rows[way][end] as f64);

@@ -188,6 +188,7 @@ impl<'a> Layout<'a> {
             largest_tile_edges: self.graph.largest_tile_edges,
             delta_coding: self.delta_coding.is_on,
             uncoded_eighths: self.delta_coding.uncoded_eighths,
+            wider_window_bytes: 0,
             threads: class.threads as usize,
             tls: self.job.cluster.tls(),
         };

@@ -8,7 +8,7 @@ use anyhow::Result;
 use serde::Serialize;
 use stratum_base::{ByteSize, Partition, Room, Stage, ThirdHolders};
 use stratum_job::{Job, Launcher, Precision};
-use stratum_plan::{Cell, MOST_UNSAVED_EPOCHS, Plan, Stash, Workload};
+use stratum_plan::{Cell, Exchanging, MOST_UNSAVED_EPOCHS, Plan, Stash, Workload};
 
 use crate::candidate::{BALANCE_AIM, Candidate, TRAFFIC_AIM};
 use crate::checkpoints::Checkpoints;
@@ -268,7 +268,7 @@ impl Prediction {
             gradient_bytes: (winner.gradient_bytes() * batches) as u64,
             naive_bytes: (layout.naive_batch_bytes() * batches) as u64,
             busiest_machine_ratio: (busiest * f64::from(layout.placement.machines) / total).max(1.0),
-            peak_node_bytes: winner.cut.peak_node_bytes(),
+            peak_node_bytes: winner.cut.peak_node_bytes() + winner.wider_windows().1,
             cap_bytes: resources.cap_bytes,
             memory: winner.fullest_node(),
             peak_spill_bytes: winner.cut.peak_spill_bytes(),
@@ -324,6 +324,17 @@ impl Prediction {
 }
 
 impl Candidate<'_> {
+    /// [`Plan::wider_window_bytes`], and the memory that those take. They never decide between plans, and leave most
+    /// of what is to spare for tiles that move and for smaller machines.
+    fn wider_windows(&self) -> (u32, u64) {
+        let layout = &self.layout;
+        let least = layout.classes.iter().map(|it| it.allotment.memory_bytes).min().unwrap_or(0);
+        let spare =
+            if layout.has_many_links() { least.saturating_sub(self.cut.peak_node_bytes()) } else { 0 };
+        let width = self.works().filter_map(|it| it.widest_exchange).max().unwrap_or(0);
+        Exchanging::wider_windows(&layout.split.counts, width, spare / 4)
+    }
+
     fn plan(&self) -> Plan {
         let (layout, split) = (&self.layout, &self.layout.split);
         let cell = |(node, &machine): (usize, &u32)| Cell {
@@ -345,6 +356,7 @@ impl Candidate<'_> {
             parked: if parked.iter().all(|it| it.is_empty()) { Vec::new() } else { parked },
             delta_coding: layout.delta_coding.is_on,
             uncoded_eighths: layout.delta_coding.uncoded_eighths,
+            wider_window_bytes: self.wider_windows().0,
             cells: layout.placement.machine_of.iter().enumerate().map(cell).collect(),
             unsaved_epochs: MOST_UNSAVED_EPOCHS,
         }
@@ -448,6 +460,8 @@ impl Candidate<'_> {
         let budgets = self.cut.stages.iter().map(|stage| &stage.budget);
         let fullest = budgets.max_by_key(|budget| budget.memory_bytes()).expect("a plan has a stage");
         let mut items: Vec<_> = fullest.items.iter().map(|&(name, bytes)| Item { name, bytes }).collect();
+        let bytes = self.wider_windows().1;
+        items.extend((bytes > 0).then_some(Item { name: "wider windows", bytes }));
         items.sort_by_key(|item| std::cmp::Reverse(item.bytes));
         items
     }

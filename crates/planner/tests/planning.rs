@@ -554,3 +554,22 @@ fn a_plan_is_held_against_the_memory_that_this_build_needs_for_it() {
     let peak = made.prediction.peak_node_bytes;
     assert!(fits_in(peak + peak / 20) && !fits_in(peak - peak / 10));
 }
+
+#[test]
+fn many_links_get_wider_windows_only_from_memory_that_is_to_spare() {
+    let (_folder, dataset) = power_law(0.2);
+    let on = |machines: u32, memory: u64| {
+        let settings = format!(
+            "model.num_layers = 2; cluster.nodes = {machines}; cluster.machines = {machines}; plan.stages = 1; \
+             plan.partitions = {machines}; plan.hub_degree = 1000; plan.delta_coding = false; cluster.memory = {memory}"
+        );
+        planned(&dataset, &settings).unwrap()
+    };
+    let Planned { plan, prediction, needs, .. } = on(26, 2_000_000_000);
+    let wider = prediction.memory.iter().find(|it| it.name == "wider windows").unwrap().bytes;
+    assert!(plan.wider_window_bytes > 0 && wider > 3 * u64::from(plan.wider_window_bytes));
+    assert!(needs.iter().all(|it| it.memory_bytes <= prediction.peak_node_bytes));
+    let tight = on(26, prediction.peak_node_bytes - wider);
+    assert_eq!((tight.plan.wider_window_bytes, tight.plan.stash), (0, plan.stash));
+    assert_eq!(on(4, 2_000_000_000).plan.wider_window_bytes, 0);
+}

@@ -114,6 +114,18 @@ impl Connection {
         self.queued(libc::TIOCOUTQ).saturating_sub(self.queued(libc::SIOCOUTQNSD as libc::Ioctl))
     }
 
+    /// Writes the start of `pieces`. If it `is_followed` by another write, the kernel keeps a last packet that is not
+    /// full for that, though for 200 ms at most.
+    pub fn send(&mut self, pieces: &[IoSlice], is_followed: bool) -> io::Result<usize> {
+        self.pacing.check(&self.socket);
+        let flags = if is_followed { libc::MSG_MORE } else { 0 };
+        match &mut self.tls {
+            Some(tls) => tls.write(&self.socket, pieces, flags),
+            None => socket2::SockRef::from(&*self.socket)
+                .send_vectored_with_flags(pieces, flags | libc::MSG_NOSIGNAL),
+        }
+    }
+
     fn queued(&self, request: libc::Ioctl) -> usize {
         let mut bytes: libc::c_int = 0;
         // SAFETY: the socket is open, and the kernel writes one integer.
@@ -134,12 +146,7 @@ impl Read for Connection {
 
 impl Write for Connection {
     fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
-        self.pacing.check(&self.socket);
-        let mut socket = &*self.socket;
-        match &mut self.tls {
-            Some(tls) => tls.write(socket, pieces),
-            None => socket.write_vectored(pieces),
-        }
+        self.send(pieces, false)
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {

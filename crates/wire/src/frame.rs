@@ -21,6 +21,8 @@ pub const FRAME_OVERHEAD_BYTES: u64 = HEADER_BYTES as u64;
 pub struct Outgoing {
     header: [u8; HEADER_BYTES],
     sent: usize,
+    /// Whether another frame is about to follow on its [channel](crate::Channel). Its last packet then waits for that.
+    pub is_followed: bool,
 }
 
 impl Outgoing {
@@ -34,7 +36,7 @@ impl Outgoing {
         header[12..16].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
         let header_crc = crc32fast::hash(&header[..16]);
         header[16..].copy_from_slice(&header_crc.to_le_bytes());
-        Ok(Self { header, sent: 0 })
+        Ok(Self { header, sent: 0, is_followed: false })
     }
 
     /// Sends the rest, in one system call if the socket takes it all.

@@ -114,8 +114,8 @@ impl Records {
         })
     }
 
-    /// Encrypts and sends until the socket is full. No record holds bytes of two pieces.
-    pub fn write(&mut self, socket: &TcpStream, pieces: &[IoSlice]) -> io::Result<usize> {
+    /// Encrypts and sends until the socket is full. No record holds bytes of two pieces. The last is sent with these `flags`.
+    pub fn write(&mut self, socket: &TcpStream, pieces: &[IoSlice], flags: libc::c_int) -> io::Result<usize> {
         self.flush(socket)?;
         let (mut contents, mut taken) = (pieces.iter().flat_map(|it| it.chunks(RECORD_BYTES)).peekable(), 0);
         while contents.peek().is_some() {
@@ -125,7 +125,7 @@ impl Records {
                 taken += content.len();
             }
             // Otherwise each batch would end in a short packet.
-            match self.send(socket, if contents.peek().is_some() { libc::MSG_MORE } else { 0 }) {
+            match self.send(socket, if contents.peek().is_some() { libc::MSG_MORE } else { flags }) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 outcome => outcome?,
             }

@@ -240,7 +240,7 @@ mod tests {
         let mut ours = handshake.finish()?;
         for (length, room) in lengths.into_iter().zip([1, 20_000, 7, 16_384, 16_385, 50_000, 3]) {
             let (message, mut room) = (Vec::from_iter((0..length).map(|at| (at % 251) as u8)), vec![0; room]);
-            assert_eq!(ours.write(&socket, &[IoSlice::new(&message)])?, length);
+            assert_eq!(ours.write(&socket, &[IoSlice::new(&message)], 0)?, length);
             let mut echoed = Vec::new();
             while echoed.len() < length {
                 let read = ours.read(&socket, &mut room)?;

@@ -89,8 +89,9 @@ impl Exponents<'_, '_> {
 
 impl<'s> Reduction for Exponents<'_, 's> {
     type Chunk = Chunk<'s>;
+    const IS_URGENT: bool = true;
 
-    fn frame_lists(&self, _: Range<usize>) -> usize {
+    fn frame_lists(&self, _: Partition, _: Range<usize>) -> usize {
         let (each, room) = (self.exchange.scales_a_row(), self.exchange.replicas.workers.frame_bytes);
         FRAME_SCALES.min(room / each)
     }
@@ -138,7 +139,7 @@ impl<'s> Reduction for Exponents<'_, 's> {
         Ok(())
     }
 
-    fn add(&self, piece: &Piece, frame: Frame, shares: &[Share<Chunk>]) -> Result<()> {
+    fn add(&self, _: &mut Workspace, piece: &Piece, frame: Frame, shares: &[Share<Chunk>]) -> Result<()> {
         let each = self.exchange.scales_a_row();
         frame.read(piece.items.len() * each, |theirs| {
             for Share { chunk, sums, first } in shares {

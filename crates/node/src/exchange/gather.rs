@@ -28,6 +28,9 @@ const WHOLE: Position = 1 << 30;
 /// A chunk is finished as soon as it can be, while it is in cache.
 const FINISHING: Position = -2 * WHOLE;
 
+/// Guessed sums go after that, and before all other sums.
+pub(super) const GUESSING: Position = -WHOLE - 1;
+
 /// Work that others wait for goes before that.
 pub(super) const AWAITED: Position = -3 * WHOLE;
 
@@ -55,6 +58,9 @@ pub(super) trait Routing: Sync {
 pub(super) trait Reduction: Sync {
     type Chunk: Send;
 
+    /// Whether it goes before all other work, and its frames before any guessed one.
+    const IS_URGENT: bool = false;
+
     /// The pages that some rows take. It is at most one for each.
     fn pages(&self, _owner: Partition, _rows: Range<usize>) -> usize {
         0
@@ -65,8 +71,13 @@ pub(super) trait Reduction: Sync {
         usize::MAX
     }
 
-    /// How many of some remote lists a frame has room for.
-    fn frame_lists(&self, lists: Range<usize>) -> usize;
+    /// How many of the first partial results from a partition come twice, since one part is [guessed](super::guesses).
+    fn guessed(&self, _from: Partition) -> usize {
+        0
+    }
+
+    /// How many of some lists for an `owner` a frame has room for.
+    fn frame_lists(&self, owner: Partition, lists: Range<usize>) -> usize;
 
     /// Makes a frame of the terms here alone.
     fn make(
@@ -94,7 +105,13 @@ pub(super) trait Reduction: Sync {
         step: usize,
     ) -> Result<()>;
 
-    fn add(&self, piece: &Piece, frame: Frame, shares: &[Share<Self::Chunk>]) -> Result<()>;
+    fn add(
+        &self,
+        workspace: &mut Workspace,
+        piece: &Piece,
+        frame: Frame,
+        shares: &[Share<Self::Chunk>],
+    ) -> Result<()>;
 
     /// Is the last to have a chunk, and gives its pages back. An owner's lacks nothing, and a relay's has been sent.
     fn finish(&self, workspace: &mut Workspace, owner: Partition, chunk: &mut Self::Chunk) -> Result<()>;
@@ -204,9 +221,14 @@ impl<'a, R: Reduction> Gather<'a, R> {
                 return None;
             }
             let (rows, chunk_rows) = (routing.rows_for(owner), cut.chunk_rows[side]);
+            let start = rows.start;
             let chunks = Vec::from_iter(rows.clone().step_by(chunk_rows).map(|first| {
                 let rows = first..rows.end.min(first + chunk_rows);
-                let awaited = senders.iter().map(|&from| routing.awaited(owner, from, rows.clone()).len());
+                let awaited = senders.iter().map(|&from| {
+                    let [before, sums] =
+                        [start..first, rows.clone()].map(|rows| routing.awaited(owner, from, rows).len());
+                    sums + sums.min(reduction.guessed(from).saturating_sub(before))
+                });
                 let (lacking, unsent) = ((1 + awaited.sum::<usize>()).into(), rows.len().into());
                 Chunk {
                     lacking,
@@ -295,7 +317,11 @@ impl<'a, R: Reduction> Gather<'a, R> {
         // They should be done by the time that the others' frames are read, or those would have to clear the rows.
         let lead = meeting.span((1 + self.flow.replicas.workers.threads() / 3) * band);
         self.flow.post((start..end).step_by(band).map(|first| Task {
-            position: meeting.position(meeting.rows_of(first..end).start) - lead,
+            position: if R::IS_URGENT {
+                URGENT
+            } else {
+                meeting.position(meeting.rows_of(first..end).start) - lead
+            },
             kind: Kind::Partial,
             numbers: [owner.index(), first, (end - first).min(band)],
         }));
@@ -342,6 +368,9 @@ impl<'a, R: Reduction> Gather<'a, R> {
     /// little ahead of it, so that they and their rows stay in cache. One that has none fills its links.
     fn due(&self, way: Way, Stream { owner, peer, .. }: Stream, item: usize) -> Position {
         let Self { routing, flow, .. } = *self;
+        if R::IS_URGENT {
+            return URGENT;
+        }
         if way == Way::In {
             let meeting = self.meeting(owner);
             // By its last row, so that the own terms of all its rows go first.
@@ -362,7 +391,7 @@ impl<R: Reduction> Leg for Gather<'_, R> {
     fn frame_items(&self, offered: &Piece) -> usize {
         match offered.stream.kind {
             Kind::Credits => offered.items.len(),
-            _ => self.reduction.frame_lists(self.lists_of(offered)),
+            _ => self.reduction.frame_lists(offered.stream.owner, self.lists_of(offered)),
         }
     }
 
@@ -389,7 +418,7 @@ impl<R: Reduction> Leg for Gather<'_, R> {
         Ok(made)
     }
 
-    fn take(&self, _: &mut Workspace, piece: &Piece, frame: Frame) -> Result<()> {
+    fn take(&self, workspace: &mut Workspace, piece: &Piece, frame: Frame) -> Result<()> {
         let Stream { kind, owner, peer } = piece.stream;
         if kind == Kind::Credits {
             let mut credit = lock(&self.credits[owner.index()]);
@@ -409,7 +438,7 @@ impl<R: Reduction> Leg for Gather<'_, R> {
             chunks.push(chunk);
             shares.push(Share { chunk: &meeting.chunks[chunk].held, sums, first });
         }
-        self.reduction.add(piece, frame, &shares)?;
+        self.reduction.add(workspace, piece, frame, &shares)?;
         chunks
             .into_iter()
             .zip(shares)

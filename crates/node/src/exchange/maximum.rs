@@ -138,7 +138,7 @@ impl<'p, 'o> Reduction for Maxima<'_, 'p, 'o> {
         if owner == self.exchange.part.me { 0 } else { rows.len() }
     }
 
-    fn frame_lists(&self, _: Range<usize>) -> usize {
+    fn frame_lists(&self, _: Partition, _: Range<usize>) -> usize {
         self.exchange.frame_rows()
     }
 
@@ -186,7 +186,13 @@ impl<'p, 'o> Reduction for Maxima<'_, 'p, 'o> {
         Ok(())
     }
 
-    fn add(&self, piece: &Piece, frame: Frame, shares: &[Share<Self::Chunk>]) -> Result<()> {
+    fn add(
+        &self,
+        _: &mut Workspace,
+        piece: &Piece,
+        frame: Frame,
+        shares: &[Share<Self::Chunk>],
+    ) -> Result<()> {
         frame.read(piece.items.len() * self.columns, |theirs| {
             shares.iter().try_for_each(|Share { chunk, sums, first }| {
                 self.merge(chunk, sums.iter().map(|sum| sum.row()), &theirs[first * self.columns..])

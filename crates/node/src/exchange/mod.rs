@@ -1,7 +1,9 @@
-//! A layer's exchange: one exact sum over neighbours, across all of a stage's partitions. It takes two [flows](crate::flow).
+//! A layer's exchange: one exact sum over neighbours, across all of a stage's partitions. It takes the two halves of a
+//! [flow](crate::flow).
 //!
 //! 1. Owners learn how large their vertices' terms are, wherever those are summed, and choose the scales
 //!    ([`exponents`]). Meanwhile they tell the partitions that sum for them which columns they want ([`wanted`]).
+//!    Some sums may leave already, on [`guesses`] of their scales.
 //! 2. They tell them the scales ([`requests`]). Those answer with integer sums, which owners add up as they arrive
 //!    ([`gather`], [`partial_sums`]). Hubs' finished rows go on to their mirrors ([`totals`]).
 //!
@@ -11,6 +13,7 @@ mod accumulator;
 mod batch;
 mod exponents;
 mod gather;
+mod guesses;
 mod long_lists;
 mod maximum;
 mod messages;
@@ -35,17 +38,18 @@ use stratum_base::{Partition, lock};
 use stratum_kernels::neighbours::Scale;
 use stratum_model::rounding::TermBias;
 use stratum_model::{Edges, Op, Types};
-use stratum_plan::Exchanging;
+use stratum_plan::{Exchanging, Layout};
 
 pub(crate) use self::batch::Batch;
 use self::gather::{Cut, Gather, Routing};
+use self::guesses::{Guesser, Guessing};
 use self::long_lists::{LongLists, Summing};
 pub(crate) use self::messages::{Columns, Messages};
 use self::pages::FreePages;
 use self::partial_sums::PartialSums;
 pub(crate) use self::rack_mirrors::RackMirrors;
 pub(crate) use self::references::References;
-use self::requests::{Asked, Told, WantedColumns};
+use self::requests::{Asked, Told};
 pub(crate) use self::totals::Fused;
 use self::totals::Totals;
 use self::wanted::Flips;
@@ -62,14 +66,16 @@ use crate::sums::Sums;
 pub(crate) struct Scales {
     owned: Vec<Scale>,
     remote: Vec<Scale>,
+    guesser: Guesser,
 }
 
 impl Scales {
-    pub fn new(part: &Part, scales_a_row: usize) -> Self {
+    pub fn new(part: &Part, layout: &Layout) -> Self {
         let remote = part.routes(false).rows_out().max(part.routes(true).rows_out());
+        let guesser = if layout.guesses_scales { Guesser::new(remote) } else { Guesser::default() };
         let [owned, remote] =
-            [part.owned_rows(), remote].map(|rows| vec![Scale::default(); rows * scales_a_row]);
-        Self { owned, remote }
+            [part.owned_rows(), remote].map(|rows| vec![Scale::default(); rows * layout.scales_a_row]);
+        Self { owned, remote, guesser }
     }
 }
 
@@ -115,34 +121,40 @@ impl Exchange<'_> {
         told: &mut [f32],
     ) -> Result<()> {
         let (each, words, lists) = (self.scales_a_row(), self.width.div_ceil(32), self.routes().remote.len());
-        let (own, remote) =
-            (&mut scales.owned[..self.part.owned_rows() * each], &mut scales.remote[..lists * each]);
+        let Scales { owned: own, remote, guesser } = scales;
+        let (own, remote) = (&mut own[..self.part.owned_rows() * each], &mut remote[..lists * each]);
         let told = bytemuck::cast_slice_mut(&mut told[..self.wanted.map_or(0, |_| lists * words)]);
         let ([of_wanted, of_remote], workers) = (<[Checksum; 2]>::default(), self.replicas.workers);
-        let mut kept = self.references.map(lock);
+        let (guesses, mut kept) = (&guesser.guess(self, remote)?, self.references.map(lock));
 
-        // The wanted columns are many bytes and no work, and the exponents the reverse.
         let of_own = {
-            let before = kept.as_ref().and_then(|it| it.wanted.before(self));
-            let (flow, rooms) = (&Flow::new(self.replicas), self.wanted.map(|_| self.by_owner(told, words)));
-            let wanted = self.wanted.zip(rooms.as_ref()).map(|(owned, rooms)| {
-                let whole = Told { exchange: self, owned, width: words, checksum: &of_wanted };
-                Delivery::new(flow, (Kind::Wanted, Route::Relayed), rooms, Flips { whole, before })
-            });
-            self.find_scales(flow, wanted.as_ref().map(|it| it as &dyn Leg).as_slice(), [own, remote])?
-        };
-
-        {
-            let (flow, told_scales) = (&Flow::new(self.replicas), &self.by_owner(remote, each));
-            let wanted = WantedColumns { bits: self.wanted.map(|own| [own, told]), words };
-            let asked = Asked { exchange: self, own_scales: own, told_scales, wanted };
             let streams = gather::streams(self.replicas, self).chain(self.total_streams());
-            let references = &kept.as_mut().map(|it| it.deal(self, streams)).unwrap_or_default();
+            let (references, before) = &kept.as_mut().map(|it| it.deal(self, streams)).unwrap_or_default();
+            let (flow, rooms) = (&Flow::new(self.replicas), self.wanted.map(|_| self.by_owner(told, words)));
+            let wanted = self.wanted.zip(rooms.as_deref());
+            let (guessing, offer) =
+                (Guessing { guesses, wanted, references, gather: None }, &|owner| guesses.offer(flow, owner));
+            guesses.declare(flow);
+
+            // The wanted columns are many bytes and no work, and the exponents the reverse.
+            let asking = wanted.map(|(owned, rooms)| {
+                let whole = Told { exchange: self, owned, width: words, checksum: &of_wanted };
+                Delivery::new(flow, (Kind::Wanted, Route::Relayed), rooms, Flips { whole, before: *before })
+                    .then(offer)
+            });
+            self.replicas.others().filter(|_| asking.is_none()).for_each(offer);
+            let legs = Vec::from_iter(asking.iter().map(|it| it as &dyn Leg).chain([&guessing as &dyn Leg]));
+            let of_own = self.find_scales(flow, &legs, [own, remote])?;
+
+            flow.turn();
+            let told_scales = &self.by_owner(remote, each);
+            let asked = Asked { exchange: self, own_scales: own, told_scales, wanted };
             let (mut pages, mut held) = (lock(&workers.pages), lock(&workers.held_totals));
             let totals = &Totals::new(flow, self, (mirrors, fused), &mut held, references);
             let (long, pages) = (&LongLists::new(self, asked), FreePages::new(&mut pages, self.width));
             let balances = self.replicas.partitions().map(|_| 0.into()).collect();
-            let sums = PartialSums { exchange: self, asked, long, references, totals, pages, balances };
+            let sums =
+                PartialSums { exchange: self, asked, guesses, long, references, totals, pages, balances };
             let mut owned = owned.runs(self.sizes().chunk_tiles);
             let gather = Gather::new(flow, (self, &sums), sums.cut(), |owner, rows| {
                 sums.chunk(owner, rows, (owner == self.part.me).then(|| owned.next()).flatten())
@@ -157,12 +169,15 @@ impl Exchange<'_> {
             flow.has_work_for(long.tasks());
             long.begin_if_asked(flow);
             let merging = Merging::new(flow, gradients.take_final(self.replicas)?, gather::AWAITED);
-            flow.run(&[&telling, &gather, &Summing(long, look_again), totals, &merging])?;
+            let guessing = Guessing { gather: Some(&gather), ..guessing };
+            flow.run(&[&guessing, &telling, &gather, &Summing(long, look_again), totals, &merging])?;
             sums.verify()?;
             totals.verify()?;
             self.measure_terms(asked)?;
-        }
+            of_own
+        };
 
+        guesses.verify()?;
         self.compare_digests()?;
         kept.iter_mut().for_each(|it| it.wanted.keep(self));
         Checksummed { values: told, checksum: of_wanted.total() }

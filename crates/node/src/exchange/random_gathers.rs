@@ -137,7 +137,7 @@ impl Reduction for Random<'_> {
         self.first_unready
     }
 
-    fn frame_lists(&self, _: Range<usize>) -> usize {
+    fn frame_lists(&self, _: Partition, _: Range<usize>) -> usize {
         self.replicas.workers.frame_bytes / (4 * self.words)
     }
 
@@ -167,7 +167,7 @@ impl Reduction for Random<'_> {
         Ok(())
     }
 
-    fn add(&self, piece: &Piece, frame: Frame, shares: &[Share<Chunk>]) -> Result<()> {
+    fn add(&self, _: &mut Workspace, piece: &Piece, frame: Frame, shares: &[Share<Chunk>]) -> Result<()> {
         frame.read(piece.items.len() * self.words, |words: &[u32]| {
             for Share { chunk, sums, first } in shares {
                 for (sum, words) in sums.iter().zip(words.chunks(self.words).skip(*first)) {

@@ -65,12 +65,13 @@ impl References {
         bytemuck::cast_slice_mut(&mut self.bytes)
     }
 
-    /// Those of an exchange's `streams`, which have so many items. The next layer's must be the same, in the same order.
+    /// Those of an exchange's `streams`, which have so many items, and the columns that were wanted just before. The next
+    /// layer's streams must be the same, in the same order.
     pub(super) fn deal(
         &mut self,
         exchange @ &Exchange { replicas, part, .. }: &Exchange,
         streams: impl Iterator<Item = (Way, Stream, usize)>,
-    ) -> Dealt<'_> {
+    ) -> (Dealt<'_>, Option<&[u32]>) {
         let kind = (replicas.generation.number, exchange.edges.reversed && !part.dataset.meta().symmetric);
         if self.left_by.replace(kind).is_some_and(|before| before != kind) {
             self.bytes.fill(0);
@@ -81,7 +82,7 @@ impl References {
             let bytes = rest.split_off_mut(..coded * bytes_each).expect("the budget counts every row");
             ((way, stream), Mutex::new(vec![(0, bytes)]))
         });
-        Dealt { bytes_each, left: each.collect() }
+        (Dealt { bytes_each, left: each.collect() }, self.wanted.before(exchange))
     }
 }
 

@@ -24,45 +24,50 @@ pub(super) struct Request<'a> {
     pub wanted: Wanted<'a>,
 }
 
-/// The columns that are wanted of each local list and each remote one, unless all are.
-#[derive(Clone, Copy)]
-pub(super) struct WantedColumns<'a> {
-    pub bits: Option<[&'a [u32]; 2]>,
-    pub words: usize,
-}
+/// The columns that are wanted of the local lists, and by owner of the remote ones, unless all are.
+pub(super) type WantedColumns<'a> = Option<(&'a [u32], &'a [Filling<'a, u32>])>;
 
-impl<'a> WantedColumns<'a> {
-    #[inline(always)]
-    pub fn of(self, list: List) -> Wanted<'a> {
-        let (side, at) = match list {
-            List::Local(row) => (0, row),
-            List::Remote(list) => (1, list),
-        };
-        self.bits.map(|bits| &bits[side][at * self.words..][..self.words])
-    }
-}
-
-/// The requests of one owner's vertices.
+/// The requests of one owner's vertices, from the list `first` on.
 pub(super) struct Requests<'a> {
-    /// From the list `first` on.
-    scales: &'a [Scale],
     first: usize,
+    scales: &'a [Scale],
     scales_a_row: usize,
-    wanted: WantedColumns<'a>,
+    wanted: Option<&'a [u32]>,
+    words_a_row: usize,
 }
 
-impl Requests<'_> {
+impl<'a> Requests<'a> {
+    /// The `owner`'s wanted columns must have come.
+    pub fn new(
+        exchange: &Exchange,
+        owner: Partition,
+        scales: &'a [Scale],
+        wanted: WantedColumns<'a>,
+    ) -> Self {
+        let wanted = wanted.map(|(own, told)| match owner == exchange.part.me {
+            true => own,
+            false => told[owner.index()].whole().expect("they have come"),
+        });
+        let (first, words_a_row) = (exchange.rows_for(owner).start, exchange.width.div_ceil(32));
+        Self { first, scales, scales_a_row: exchange.scales_a_row(), wanted, words_a_row }
+    }
+
     /// Asks memory for those of some remote lists.
     pub fn fetch(&self, lists: Range<usize>) {
-        scaled::fetch_all(&self.scales[(lists.start - self.first) * self.scales_a_row..][..lists.len()]);
-        let words = lists.start * self.wanted.words..lists.end * self.wanted.words;
-        self.wanted.bits.into_iter().for_each(|[_, told]| scaled::fetch_all(&told[words.clone()]));
+        let (at, words) = (lists.start - self.first, self.words_a_row);
+        scaled::fetch_all(&self.scales[at * self.scales_a_row..][..lists.len()]);
+        self.wanted
+            .into_iter()
+            .for_each(|told| scaled::fetch_all(&told[at * words..][..lists.len() * words]));
     }
 
     #[inline(always)]
-    pub fn of(&self, list @ (List::Local(at) | List::Remote(at)): List) -> Request<'_> {
-        let scales = &self.scales[(at - self.first) * self.scales_a_row..][..self.scales_a_row];
-        Request { scales, wanted: self.wanted.of(list) }
+    pub fn of(&self, (List::Local(at) | List::Remote(at)): List) -> Request<'a> {
+        let (at, &Self { scales_a_row, words_a_row, .. }) = (at - self.first, self);
+        Request {
+            scales: &self.scales[at * scales_a_row..][..scales_a_row],
+            wanted: self.wanted.map(|bits| &bits[at * words_a_row..][..words_a_row]),
+        }
     }
 }
 
@@ -82,14 +87,11 @@ impl<'a> Asked<'a> {
     }
 
     pub fn by(&self, owner: Partition) -> Requests<'a> {
-        let (scales, first) = match owner == self.exchange.part.me {
-            true => (self.own_scales, 0),
-            false => (
-                self.told_scales[owner.index()].whole().expect("they have come"),
-                self.exchange.lists_of(owner).start,
-            ),
+        let scales = match owner == self.exchange.part.me {
+            true => self.own_scales,
+            false => self.told_scales[owner.index()].whole().expect("they have come"),
         };
-        Requests { scales, first, scales_a_row: self.exchange.scales_a_row(), wanted: self.wanted }
+        Requests::new(self.exchange, owner, scales, self.wanted)
     }
 }
 

@@ -97,7 +97,7 @@ impl Exchange<'_> {
     }
 
     /// Whether the terms are simply rows, on one scale.
-    fn is_plain(&self) -> bool {
+    pub(super) fn is_plain(&self) -> bool {
         self.edges.are_plain() && self.messages.is_none()
     }
 

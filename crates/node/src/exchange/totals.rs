@@ -2,6 +2,9 @@
 //!
 //! A frame of totals is offered as soon as its rows are finished. A rack that relays is sent each total once, and its
 //! relay holds that for its mates.
+//!
+//! With many partitions a link's totals are one frame, which needs the last chunk. The passes are then *put off* until
+//! nothing else is due, so that they run while the totals travel, and not before.
 
 use std::ops::Range;
 use std::sync::{Mutex, OnceLock};
@@ -16,9 +19,12 @@ use super::Exchange;
 use super::rack_mirrors::Lane;
 use super::references::Dealt;
 use crate::collective::{Replicas, split};
-use crate::flow::{Flow, Frame, Kind, LAST, Leg, Made, Piece, Stream};
+use crate::flow::{Flow, Frame, Kind, LAST, Leg, Made, Piece, Stream, Task, Thread};
 use crate::seals::{Blocks, ensure_intact, seal_of};
 use crate::workers::Workspace;
+
+/// Passes are put off if the mean link's totals are at most so many frames.
+const FEW_FRAMES: usize = 2;
 
 /// What takes some blocks through a pass, given the number of the first.
 type Run<'a, 'o> = &'a (dyn Fn(&mut Workspace, usize, Blocks<'o>) -> Result<()> + Sync);
@@ -78,6 +84,8 @@ pub(super) struct Totals<'a, 'o> {
     /// By owner. A relay has each row's checksum after it.
     sources: Vec<Option<Source<'a>>>,
     mirrors: Vec<Mutex<Option<Arriving<'o>>>>,
+    /// The finished chunks that await their pass. There is no place for any unless passes are put off.
+    put_off: Vec<Mutex<Option<Blocks<'o>>>>,
 }
 
 impl Exchange<'_> {
@@ -139,7 +147,11 @@ impl<'a, 'o: 'a> Totals<'a, 'o> {
             Mutex::new(Some(Arriving { rows_lacking: block.rows.len() / width, block, checksum: 0 }))
         }));
         flow.has_work_for(mirrors.len());
-        Self { flow, exchange, references, run, width, frame_rows, first_hubs, sources, mirrors }
+        let sent = exchange.replicas.others().map(|to| part.totals_for(to).len()).filter(|&rows| rows > 0);
+        let (links, rows) = sent.fold((0, 0), |(links, all), rows| (links + 1, all + rows));
+        let puts_off = rows < links * FEW_FRAMES * frame_rows;
+        let put_off = (0..if puts_off { chunks } else { 0 }).map(|_| Mutex::default()).collect();
+        Self { flow, exchange, references, run, width, frame_rows, first_hubs, sources, mirrors, put_off }
     }
 
     fn source(&self, owner: Partition) -> &Source<'a> {
@@ -165,7 +177,12 @@ impl<'a, 'o: 'a> Totals<'a, 'o> {
             total = total.wrapping_add(checksum::words(row));
         }
         self.publish(part.me, number, (copies, total));
-        run(workspace, first / part.tile_rows, chunk)
+        let Some(place) = self.put_off.get(number) else {
+            return run(workspace, first / part.tile_rows, chunk);
+        };
+        *lock(place) = Some(chunk);
+        self.flow.post([Task { position: LAST, kind: Kind::Totals, numbers: [number, 0, 0] }]);
+        Ok(())
     }
 
     /// Offers the whole frames that one more piece of an owner's totals has made ready.
@@ -292,6 +309,13 @@ impl<'a, 'o: 'a> Leg for Totals<'a, 'o> {
 
     fn is_done(&self) -> bool {
         self.mirrors.iter().all(|block| lock(block).is_none())
+            && self.put_off.iter().all(|it| lock(it).is_none())
+    }
+
+    /// Takes a chunk through the pass that was put off.
+    fn run(&self, thread: &mut Thread, Task { numbers: [number, ..], .. }: Task) -> Result<()> {
+        let (run, chunk) = self.run.zip(lock(&self.put_off[number]).take()).expect("it was put off");
+        run(thread.workspace, number * self.exchange.sizes().chunk_tiles, chunk)
     }
 
     fn frame_items(&self, _: &Piece) -> usize {

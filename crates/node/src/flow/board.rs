@@ -9,10 +9,11 @@ use stratum_base::timeouts::POLL;
 use stratum_wire::{Incoming, Outgoing, Way};
 
 use super::frame::{MOST_ITEMS, Tag};
-use super::{Leg, Piece, Position, Stream, Task, leg_of};
+use super::{Kind, Leg, Piece, Position, Stream, Task, URGENT, leg_of};
 
 /// A frame that is made, in one of the node's buffers.
 pub(super) struct Sealed {
+    pub kind: Kind,
     pub buffer: usize,
     pub bytes: usize,
     pub outgoing: Outgoing,
@@ -20,7 +21,8 @@ pub(super) struct Sealed {
 
 /// What a thread has claimed. It tells the board when that is done.
 pub(super) enum Action {
-    Push(Partition, Sealed),
+    /// With whether an urgent frame will follow on the link.
+    Push(Partition, Sealed, bool),
     /// Into a buffer, which holds so much of the frame already.
     Read(Partition, usize, Incoming),
     /// `place` counts the link's frames.
@@ -121,6 +123,8 @@ pub(super) struct Board {
 
     /// The streams that have items left, and the frames in outboxes.
     on_links: usize,
+    /// Until it turns, how many of those are guessed.
+    ahead: Option<usize>,
     /// The tasks that are posted or running, and the frames that are being taken in.
     in_hand: usize,
     pub has_failed: bool,
@@ -154,6 +158,7 @@ impl Board {
             reads: BTreeSet::new(),
             tasks: BinaryHeap::new(),
             on_links: 0,
+            ahead: Some(0),
             in_hand: 0,
             has_failed: false,
             work_for: 0,
@@ -180,18 +185,37 @@ impl Board {
         if items == 0 || shift == 0 {
             return;
         }
-        let link = &mut self.links[shift];
-        let (side, offered) = if way == Way::Out { (&mut link.out, 0) } else { (&mut link.incoming, items) };
+        let (link, is_guessed) = (&mut self.links[shift], stream.kind == Kind::Guessed);
+        let side = if way == Way::Out { &mut link.out } else { &mut link.incoming };
+        let offered = if way == Way::Out || is_guessed { 0 } else { items };
         if let Some((listed, _)) = side.due().filter(|_| way == Way::In) {
             self.reads.remove(&(listed, shift));
         }
         let at = side.streams.binary_search_by_key(&stream, |it| it.stream).expect_err("it is declared once");
         side.streams.reserve_exact(1);
         side.streams.insert(at, Progress { stream, done: 0, offered, items, position });
-        self.on_links += 1;
+        self.count(stream.kind, 1);
         match way {
             Way::Out => self.work_for += 1,
             Way::In => self.list_reading(shift),
+        }
+    }
+
+    /// Changes how much is on the links.
+    fn count(&mut self, kind: Kind, more: isize) {
+        let ahead = self.ahead.as_mut().filter(|_| kind == Kind::Guessed);
+        ahead.into_iter().chain([&mut self.on_links]).for_each(|it| *it = it.wrapping_add_signed(more));
+    }
+
+    /// Forgets all but the guessed streams, which keep their places in the tags, and lets those be read.
+    pub fn turn(&mut self) {
+        (self.ahead, self.work_for) = (None, self.makes.len());
+        for shift in 0..self.links.len() {
+            let Link { out, incoming, .. } = &mut self.links[shift];
+            out.streams.retain(|it| it.stream.kind == Kind::Guessed);
+            incoming.streams.retain(|it| it.stream.kind == Kind::Guessed);
+            incoming.streams.iter_mut().for_each(|it| it.offered = it.items);
+            self.list_reading(shift);
         }
     }
 
@@ -252,10 +276,16 @@ impl Board {
 
     /// Claims what is most urgent, unless it is not due `before` that position.
     pub fn next(&mut self, before: Position, legs: &[&dyn Leg]) -> Option<Action> {
+        if self.is_over() {
+            return None;
+        }
         if let Some((shift, way)) = self.moves.pop_front() {
             let (peer, link) = (self.peer(shift), &mut self.links[shift]);
             return match way {
-                Way::Out => link.outbox[0].take().map(|sealed| Action::Push(peer, sealed)),
+                Way::Out => {
+                    let is_followed = link.out.due().is_some_and(|(position, _)| position == URGENT);
+                    link.outbox[0].take().map(|sealed| Action::Push(peer, sealed, is_followed))
+                }
                 Way::In => link.arriving.take().map(|(buffer, so_far)| Action::Read(peer, buffer, so_far)),
             };
         }
@@ -279,7 +309,7 @@ impl Board {
         let items = leg_of(legs, stream.kind).frame_items(&offered).min(offered.items.len());
         let ((piece, is_last), place) = (out.advance(Way::Out, at, items, legs), out.frames + outbox.len());
         outbox.push_back(None);
-        self.on_links += usize::from(!is_last);
+        self.count(stream.kind, isize::from(!is_last));
         self.list_making(shift);
         let tag = Tag { stream: at, items }.encode(self.number, place);
         Action::Make { piece, tag, place, buffer: self.free_out.pop().expect("there was one") }
@@ -299,7 +329,8 @@ impl Board {
         let link = &mut self.links[shift];
         if is_gone {
             link.outbox.pop_front();
-            (link.out.frames, self.on_links) = (link.out.frames + 1, self.on_links - 1);
+            link.out.frames += 1;
+            self.count(sealed.kind, -1);
             self.free_out.push(sealed.buffer);
             self.list_pushing(shift);
             self.list_making(shift);
@@ -326,7 +357,7 @@ impl Board {
         let shift = self.shift(peer);
         let side = &mut self.links[shift].incoming;
         let Tag { stream: at, items } = Tag::decode(tag, self.number, side.frames)?;
-        side.streams.get(at).filter(|it| (1..=it.items - it.done).contains(&items))?;
+        side.streams.get(at).filter(|it| (1..=it.offered - it.done).contains(&items))?;
         let (piece, is_last) = side.advance(Way::In, at, items, legs);
         side.frames += 1;
         (self.on_links, self.in_hand) = (self.on_links - usize::from(is_last), self.in_hand + 1);
@@ -380,7 +411,7 @@ impl Board {
     }
 
     pub fn is_over(&self) -> bool {
-        self.has_failed || self.on_links + self.in_hand == 0
+        self.has_failed || self.on_links + self.in_hand == self.ahead.unwrap_or(0)
     }
 
     /// The end of the first nap, unless a sleeper will wake by then.

@@ -13,6 +13,9 @@
 //! A receiver never refuses a frame of its present flow, and nothing that a leg does waits for a link. So every frame
 //! that has begun to arrive is taken in, and frees its buffers at both ends. A frame of the next flow stays in its
 //! socket, and nothing that is needed lies behind it.
+//!
+//! So does a [guessed](Kind::Guessed) frame, until its receiver [turns](Flow::turn). All other frames before the turn
+//! are offered from the start and are urgent, so they have their links and the buffers first.
 
 mod board;
 mod delivery;
@@ -41,6 +44,8 @@ use crate::workers::{WAKEFUL, Workspace};
 /// The kinds of legs. A flow has at most one of each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Kind {
+    /// Sums on guessed scales. They alone outlast a flow's [turn](Flow::turn), so they come first.
+    Guessed,
     /// Rows that are only copied.
     Rows,
     /// The columns that owners want.
@@ -77,7 +82,7 @@ pub(crate) struct Piece {
 /// When something is due, among all that a thread could do. The least goes first.
 pub(crate) type Position = i64;
 
-/// Before all work.
+/// Before all work. Such frames are mostly small, and those of a link share their packets.
 pub(crate) const URGENT: Position = Position::MIN;
 
 /// After all work.
@@ -160,7 +165,8 @@ impl<'a> Flow<'a> {
         self.rouse(board);
     }
 
-    /// Returns once every stream has been sent and taken in, and no task is left.
+    /// Returns once every stream has been sent and taken in, and no task is left. Before its [turn](Self::turn) it
+    /// only sends guessed frames while it waits for the rest, and takes in none.
     pub fn run(&self, legs: &[&dyn Leg]) -> Result<()> {
         let Replicas { workers, generation, .. } = self.replicas;
         let threads = lock(&self.board).work_for.clamp(1, workers.threads());
@@ -172,10 +178,15 @@ impl<'a> Flow<'a> {
             self.rouse(board);
             outcome
         });
-        workers.count_link_wait(lock(&self.board).link_wait / threads as u32);
+        workers.count_link_wait(std::mem::take(&mut lock(&self.board).link_wait) / threads as u32);
         outcome?;
         ensure!(legs.iter().all(|leg| leg.is_done()), "an exchange ended with rows left unfinished");
         Ok(())
+    }
+
+    /// Makes a flow that has been run ready for new legs. Its guessed streams go on, and are then awaited too.
+    pub fn turn(&self) {
+        lock(&self.board).turn();
     }
 
     /// Wakes a thread if one is needed.
@@ -226,7 +237,7 @@ impl Thread<'_> {
             flow.rouse(board);
             match action {
                 None => return Ok(()),
-                Some(Action::Push(peer, sealed)) => self.push(peer, sealed)?,
+                Some(Action::Push(peer, sealed, is_followed)) => self.push(peer, sealed, is_followed)?,
                 Some(Action::Read(peer, buffer, incoming)) => self.read(peer, buffer, incoming)?,
                 Some(Action::Make { piece, tag, place, buffer }) => {
                     let (leg, room) =
@@ -237,7 +248,11 @@ impl Thread<'_> {
                         (made.bytes, made.seal(tag, room)?)
                     };
                     after_work()?;
-                    lock(&flow.board).made(piece.stream.peer, place, Sealed { buffer, bytes, outgoing });
+                    lock(&flow.board).made(
+                        piece.stream.peer,
+                        place,
+                        Sealed { kind: piece.stream.kind, buffer, bytes, outgoing },
+                    );
                 }
                 Some(Action::Run(task)) => {
                     let outer = std::mem::replace(&mut self.position, task.position);
@@ -250,7 +265,8 @@ impl Thread<'_> {
         }
     }
 
-    fn push(&mut self, peer: Partition, mut sealed: Sealed) -> Result<()> {
+    fn push(&mut self, peer: Partition, mut sealed: Sealed, is_followed: bool) -> Result<()> {
+        sealed.outgoing.is_followed = is_followed;
         let mut room = lock(&self.flow.replicas.workers.frames[sealed.buffer]);
         let is_gone =
             self.flow.peer(peer).try_send(&mut sealed.outgoing, room_of(&mut room, sealed.bytes))?;

@@ -17,7 +17,7 @@ use stratum_plan::{Exchanging, Racks, Stash};
 use stratum_wire::Way;
 
 use super::frame::Tag;
-use super::{Flow, Frame, Kind, Leg, Made, Piece, Position, Stream, Task, Thread, room_of};
+use super::{Flow, Frame, Kind, Leg, Made, Piece, Position, Stream, Task, Thread, URGENT, room_of};
 use crate::collective::Replicas;
 use crate::flipped_bits::{cell_on, listening};
 use crate::generation::{Generation, Reporter};
@@ -94,30 +94,38 @@ struct Random<'a> {
 
 const KINDS: [Kind; 3] = [Kind::Rows, Kind::Partial, Kind::Totals];
 
+/// Those that a flow may have before it turns. The first outlasts that.
+const EARLY_KINDS: [Kind; 2] = [Kind::Guessed, Kind::Wanted];
+
 impl<'a> Random<'a> {
     fn new(flow: &'a Flow<'a>, dice: Dice, is_paced: bool) -> Self {
         let (me, others) = (flow.replicas.mesh.me, || flow.replicas.others());
         let tasks = (Mutex::new(0), others().map(|from| Self::items(dice, KINDS[0], [from, me])).sum());
-        let random = Self { flow, dice, is_paced, tasks, arrived: 0.into() };
-        for (kind, peer) in KINDS.into_iter().flat_map(|kind| others().map(move |peer| (kind, peer))) {
+        Self { flow, dice, is_paced, tasks, arrived: 0.into() }
+    }
+
+    /// Declares the streams of some `kinds`, and offers what there is.
+    fn begin(&self, kinds: &[Kind]) {
+        let Self { flow, dice, .. } = *self;
+        let (me, others) = (flow.replicas.mesh.me, || flow.replicas.others());
+        for (kind, peer) in kinds.iter().flat_map(|&kind| others().map(move |peer| (kind, peer))) {
             for (way, ends) in [(Way::Out, [me, peer]), (Way::In, [peer, me])] {
                 let stream = Stream { kind, owner: ends[1], peer };
                 flow.declare(
                     way,
                     stream,
                     Self::items(dice, kind, ends),
-                    random.due([0, kind as usize, peer.index()]),
+                    self.position(way, stream, 0).expect("each has one"),
                 );
             }
         }
         flow.has_work_for(usize::from(u8::MAX));
         flow.offer(
-            KINDS[..2]
+            kinds[..2]
                 .iter()
                 .flat_map(|&kind| others().map(move |peer| (Stream { kind, owner: peer, peer }, 9))),
         );
-        random.offer_last(0);
-        random
+        self.offer_last(0);
     }
 
     fn items(dice: Dice, kind: Kind, [from, to]: [Partition; 2]) -> usize {
@@ -152,7 +160,7 @@ impl<'a> Random<'a> {
 
 impl Leg for Random<'_> {
     fn has(&self, kind: Kind) -> bool {
-        KINDS.contains(&kind)
+        KINDS.contains(&kind) || EARLY_KINDS.contains(&kind)
     }
 
     fn frame_items(&self, offered: &Piece) -> usize {
@@ -190,7 +198,8 @@ impl Leg for Random<'_> {
     }
 
     fn position(&self, _: Way, stream: Stream, item: usize) -> Option<Position> {
-        Some(self.due([item, stream.kind as usize, stream.peer.index()]))
+        let due = self.due([item, stream.kind as usize, stream.peer.index()]);
+        Some(if stream.kind == EARLY_KINDS[1] { URGENT } else { due })
     }
 
     fn run(&self, thread: &mut Thread, Task { numbers: [peer, item, _], .. }: Task) -> Result<()> {
@@ -209,9 +218,31 @@ impl Leg for Random<'_> {
 fn random_flow(replicas: Replicas, dice: Dice, is_paced: bool) -> Result<()> {
     let flow = &Flow::new(replicas);
     let random = Random::new(flow, dice, is_paced);
+    random.begin(&KINDS);
     flow.run(&[&random])?;
-    let items = |from| KINDS.map(|kind| Random::items(dice, kind, [from, replicas.mesh.me]));
-    let (found, due) = (random.arrived.load(SeqCst), replicas.others().flat_map(items).sum::<usize>());
+    ensure_arrived(&random, &KINDS)
+}
+
+/// The same, but its first half leaves guessed frames in their sockets, where they may hold every buffer.
+fn turning_flow(replicas: Replicas, dice: Dice) -> Result<()> {
+    let flow = &Flow::new(replicas);
+    let random = Random::new(flow, dice, true);
+    random.begin(&EARLY_KINDS);
+    flow.run(&[&random])?;
+    ensure!(random.arrived.load(SeqCst) == due_items(&random, &EARLY_KINDS[1..]), "the first half is wrong");
+    flow.turn();
+    random.begin(&KINDS);
+    flow.run(&[&random])?;
+    ensure_arrived(&random, &[&KINDS[..], &EARLY_KINDS].concat())
+}
+
+fn due_items(&Random { flow: &Flow { replicas, .. }, dice, .. }: &Random, kinds: &[Kind]) -> usize {
+    let items = |from| kinds.iter().map(move |&kind| Random::items(dice, kind, [from, replicas.mesh.me]));
+    replicas.others().flat_map(items).sum()
+}
+
+fn ensure_arrived(random: &Random, kinds: &[Kind]) -> Result<()> {
+    let (found, due) = (random.arrived.load(SeqCst), due_items(random, kinds));
     ensure!(found == due && *lock(&random.tasks.0) == random.tasks.1, "{found} items of {due} arrived whole");
     Ok(())
 }
@@ -252,12 +283,22 @@ fn a_frame_that_is_repeated_misplaced_or_too_long_is_never_taken_in() {
 
 #[test]
 fn random_flows_end_under_random_delays() -> Result<()> {
-    under_random_delays(false)
+    under_random_delays(|replicas, dice| random_flow(replicas, dice, false))
 }
 
 #[test]
 fn paced_flows_end_under_random_delays() -> Result<()> {
-    under_random_delays(true)
+    under_random_delays(|replicas, dice| random_flow(replicas, dice, true))
+}
+
+#[test]
+fn flows_that_turn_end_under_random_delays() -> Result<()> {
+    under_random_delays(turning_flow)
+}
+
+#[test]
+fn flows_that_turn_end_under_cuts() {
+    under_cuts(Racks::default(), turning_flow);
 }
 
 #[test]
@@ -270,13 +311,13 @@ fn paced_flows_end_under_cuts() {
     under_cuts(Racks::default(), |replicas, dice| random_flow(replicas, dice, true));
 }
 
-fn under_random_delays(is_paced: bool) -> Result<()> {
+fn under_random_delays(flow: fn(Replicas, Dice) -> Result<()>) -> Result<()> {
     // Some have more threads than links, and some more links than buffers.
     for (seed, count) in (0..).zip([2, 3, 3, 4, 5, 11]) {
         let dice = Dice::new(seed);
         let threads = |node| [1, 1, 2, 4][dice.bits(node as u32) as usize % 4];
         on_replicas(count, Racks::default(), threads, |replicas| {
-            (0..30).try_for_each(|at| random_flow(replicas, dice.split(at), is_paced))
+            (0..30).try_for_each(|at| flow(replicas, dice.split(at)))
         })?;
     }
     Ok(())

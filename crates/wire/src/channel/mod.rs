@@ -171,7 +171,7 @@ impl Channel {
     /// Sends as much more of a frame as there is room for, and returns whether that was all of it.
     /// Until it was, no other frame may be begun.
     pub fn try_send(&self, frame: &mut Outgoing, payload: &[u8]) -> io::Result<bool> {
-        let sent = unless_blocked(frame.write(Stream(self), payload))?;
+        let sent = unless_blocked(frame.write(Sink(self, frame.is_followed), payload))?;
         sent.map_or_else(|| self.check().map(|()| false), |()| Ok(true))
     }
 
@@ -243,9 +243,12 @@ impl Read for Stream<'_> {
     }
 }
 
-impl Write for Stream<'_> {
+/// The same for writing, with whether more is about to follow.
+struct Sink<'a>(&'a Channel, bool);
+
+impl Write for Sink<'_> {
     fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
-        lock(&self.0.sender).write(pieces)
+        lock(&self.0.sender).write(pieces, self.1)
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {

@@ -234,7 +234,7 @@ impl Sender {
     }
 
     /// Sends the start of `pieces`, and copies only those bytes that are still unacknowledged afterwards.
-    pub fn write(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+    pub fn write(&mut self, pieces: &[IoSlice], is_followed: bool) -> io::Result<usize> {
         self.rest();
         self.flush()?;
         let mut room = self.room().ok_or(ErrorKind::WouldBlock)?;
@@ -243,8 +243,13 @@ impl Sender {
             *fits = IoSlice::new(&piece[..piece.len().min(room)]);
             room -= fits.len();
         }
+        // What is held back is never acknowledged, so it must not be what fills the window.
+        let is_followed = is_followed && room >= LEAST_ROOM_BYTES;
         let written = self.with_current(|current| {
-            current.connection.write_vectored(&fitting).inspect(|&written| current.written += written as u64)
+            current
+                .connection
+                .send(&fitting, is_followed)
+                .inspect(|&written| current.written += written as u64)
         })?;
         self.taken += written as u64;
 

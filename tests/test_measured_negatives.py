@@ -182,7 +182,29 @@ def test_no_advice_for_a_label_of_edges_makes_true_pairs_of_the_negatives(lab):
     assert "ignore_column" not in str(refusal.value)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="counts look the same")
-def test_a_score_whose_zeros_are_negatives_is_refused(lab):
+@pytest.mark.parametrize(
+    ("name", "values"),
+    [
+        ("score", TRUE * np.linspace(0.5, 1, 200)),
+        ("kd", np.r_[np.linspace(0.5, 1, 199), 0]),
+        ("Combined_Score", TRUE * np.arange(400, 600)),
+        ("outcome", np.where(TRUE, "hit", "miss")),
+    ],
+)
+def test_a_score_whose_zeros_are_negatives_is_refused(lab, name, values):
     with pytest.raises(BadInputError, match="may mark measured negatives"):
-        screen(lab, {"score": TRUE * np.linspace(0.5, 1, 200)})
+        screen(lab, {name: values})
+    assert screen(lab, {name: values}, ignore_column=name) == screen(lab, {})
+    assert screen(lab, {name: values, "label": TRUE * 1}) == screen(lab, {}, TRUE)
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_so_is_an_array_of_them(lab, way):
+    with pytest.raises(BadInputError, match="measured negatives; add train_edge_label"):
+        way(arrays() | {"kd": np.linspace(0, 1, 100)}, lab.fresh("data"))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="counts look the same")
+def test_and_whole_numbers_under_any_name(lab):
+    with pytest.raises(BadInputError, match="may mark measured negatives"):
+        screen(lab, {"reads": TRUE * np.arange(400, 600)})

@@ -9,7 +9,7 @@
 | **leave the negatives out, and refuse what is in doubt** | Chosen. The dataset is that of the true rows alone. |
 
 A list of names for the column would miss `interacts` and `hit`. So an unused column or array is judged by its values: three at most, one of which is 0, -1 or a denial.
-A score with many values and some zeros is still only warned of, since counts and years look the same. The unused columns are read in the same pass, as a table may be a pipe.
+A score with many values and some zeros is refused if it has fractions or a name such as `score`. Other whole numbers are only warned of, since counts look the same. The unused columns are read in the same pass, as a table may be a pipe.
 
 Import's revision is now 2, so that a dataset which took negatives for true is not replaced under its runs. **Test:** `tests/test_measured_negatives.py`.
 

@@ -510,12 +510,20 @@ pub(super) fn read_pairs(
             Ok(())
         })?;
         if let Some((at, values)) =
-            unused.iter().zip(values).find_map(|(at, it)| Some((at, it.like_labels()?)))
+            unused.iter().zip(&values).find_map(|(at, it)| Some((at, it.like_labels()?)))
         {
             bad_input!(
                 "the column {0:?} of {1} has only {values}, and so may mark measured negatives; add --label-column {0} \
                  if it is 1 for a true pair and 0 for a negative, or else --ignore-column {0}",
                 links.table.columns[*at],
+                links.table.path.display()
+            );
+        }
+        let names = unused.iter().map(|&at| &links.table.columns[at]);
+        if let Some((name, _)) = names.zip(&values).find(|(name, it)| it.are_like_scores(name)) {
+            bad_input!(
+                "the column {name:?} of {} is a score with zeros, and so may mark measured negatives; add a column \
+                 `label` that is 1 for a true pair and 0 for a negative, or if all are true, add --ignore-column {name}",
                 links.table.path.display()
             );
         }

@@ -18,10 +18,14 @@ const SINCE: u64 = 2;
 /// Found, not found, and not known. Numbers and words are counted apart, as words among numbers mark gaps.
 const MOST_OUTCOMES: usize = 3;
 
-const FOUND: [&str; 8] = ["true", "t", "yes", "y", "positive", "pos", "+", "active"];
-const NOT_FOUND: [&str; 8] = ["false", "f", "no", "n", "negative", "neg", "-", "inactive"];
+const FOUND: [&str; 9] = ["true", "t", "yes", "y", "positive", "pos", "+", "active", "hit"];
+const NOT_FOUND: [&str; 9] = ["false", "f", "no", "n", "negative", "neg", "-", "inactive", "miss"];
 /// How other words for it begin, as in `non-interacting`.
-const DENIALS: [&str; 9] = ["non", "no ", "no_", "no-", "not", "neg", "decoy", "absent", "unbound"];
+const DENIALS: [&str; 11] =
+    ["non", "no ", "no_", "no-", "not", "neg", "decoy", "absent", "unbound", "fail", "random"];
+
+/// Parts of the names of scores that may be whole numbers, as STRING's `combined_score` is.
+const SCORES: [&str; 6] = ["score", "confidence", "affinity", "probability", "strength", "rating"];
 
 /// Whether a label says that its pair was found, if it says either.
 fn outcome(label: Cell) -> Option<bool> {
@@ -65,15 +69,18 @@ pub(super) fn tell_of(workspace: &Workspace, source: &Path, count: u64) -> Resul
 pub(super) struct Values {
     numbers: BTreeSet<String>,
     words: BTreeSet<String>,
+    has_zero: bool,
+    has_fraction: bool,
 }
 
 impl Values {
     pub fn add<'a>(&mut self, cells: impl Iterator<Item = Cell<'a>>) {
         for cell in cells.filter(|it| !it.says_missing() && !it.number().is_some_and(f64::is_nan)) {
-            if !self.are_few() {
-                return;
-            }
-            match cell.number() {
+            let number = cell.number();
+            self.has_zero |= number == Some(0.0);
+            self.has_fraction |= number.is_some_and(|it| it.is_finite() && it.fract() != 0.0);
+            match number {
+                _ if !self.are_few() => continue,
                 // Adding zero takes the sign off a zero.
                 Some(number) => self.numbers.insert((number + 0.0).to_string()),
                 None => self.words.insert(cell.text().to_lowercase()),
@@ -83,6 +90,13 @@ impl Values {
 
     pub fn join(&mut self, others: Self) {
         self.add(others.all().map(|it| Cell::Text(it)));
+        self.has_zero |= others.has_zero;
+        self.has_fraction |= others.has_fraction;
+    }
+
+    /// Whether they may be scores, under that `name`, whose zeros are negatives. Counts and years are whole numbers too.
+    pub fn are_like_scores(&self, name: &str) -> bool {
+        self.has_zero && (self.has_fraction || SCORES.iter().any(|it| name.to_lowercase().contains(it)))
     }
 
     /// All of them, for a message, if they may be labels that mark some negatives.

@@ -137,6 +137,13 @@ pub(super) fn only_true(
                 array.place
             );
         }
+        if values.are_like_scores(name) {
+            bad_input!(
+                "{} has a score for each pair with some zeros, and so may mark measured negatives; add {labels} with 1 \
+                 for a true pair and 0 for a negative, or remove it",
+                array.place
+            );
+        }
     }
     Ok(lists)
 }

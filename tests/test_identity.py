@@ -156,14 +156,23 @@ def test_nor_does_one_of_a_release_that_named_no_lineage(lab: Lab) -> None:
     fail_if_a_mixture_gives_the_old_weights(lab, old, new)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing tells them apart")
-def test_nor_one_of_that_release_whose_runs_differ_only_in_their_origin(lab: Lab) -> None:
+ALIKE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="nothing tells them apart"
+)
+
+
+@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=ALIKE)])
+def test_nor_one_of_that_release_whose_runs_differ_only_in_their_origin(
+    lab: Lab, is_killed: bool
+) -> None:
     first = lab.job(lab.dataset(graphs.messy()), training={"epochs": 2}, **grid(2, 1))
     second = successor(lab, first, 2, optimizer={"lr": 0.001})
     old, new = successor(lab, first, 12), successor(lab, first, 6)
     for job, origin in ((old, first), (new, second)):
         lab.stratum("train", job, "--from", lab.train(origin))
         rewrite_manifests(job.run, 0, lineage=None)
+    if is_killed:
+        break_log_off(new.run, 6)
     fail_if_a_mixture_gives_the_old_weights(lab, old, new)
 
 

@@ -12,6 +12,7 @@ Unless `train` is at work in the folder, commands refuse it if any store's newes
 | that epoch | is another run's if |
 |---|---|
 | names another lineage | it is later than the inherited epochs, or any store has recorded other weights for it |
+| names none | it lies beyond the end of a log that has ended, and beyond the job's `epochs` |
 | names none, and another job than this build does | any store has recorded other weights for it, or it lies beyond the log, whose last epoch names another job and ends the run or is this build's |
 
 **The first fix** compared only the jobs' ids, beyond the end of a log that had ended. It passed three mixtures: a killed run, an old run as long that has `kept/`, and one job `--from` two runs.
@@ -27,4 +28,4 @@ Its folder is now refused if it has any other store, or a committed epoch that n
 
 **Tests.** Those of copied runs and mixtures in `tests/test_identity.py`. One shows that a job which a later build calls otherwise still passes.
 
-**What is left.** Two runs of 0.2.0 that differ only in their `--from` left nothing that tells their later epochs apart. That has an expected failure.
+**What is left.** Two runs of 0.2.0 that differ only in their `--from` left nothing that tells their later epochs apart, if the shorter was killed or had as many `epochs`. That has an expected failure.

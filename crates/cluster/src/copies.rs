@@ -39,6 +39,8 @@ struct Judge {
     inherited: Epoch,
     last_logged: Epoch,
     has_ended: bool,
+    /// How many epochs the job has.
+    epochs: Epoch,
 }
 
 impl Judge {
@@ -48,6 +50,8 @@ impl Judge {
         let copy = store.manifest(epoch).ok()?;
         let is_foreign = match copy.lineage.as_ref().zip(self.lineage.as_ref()) {
             Some((theirs, ours)) => theirs != ours && (epoch > self.inherited || self.is_contradicted(&copy)),
+            // No run of the folder's job can have saved that, whatever the epoch calls its own.
+            None if self.has_ended && epoch > self.last_logged.max(self.epochs) => true,
             None => {
                 copy.job.as_ref().is_some_and(|job| *job != self.job)
                     && (self.is_contradicted(&copy) || self.follows_another_job(&copy))
@@ -133,6 +137,7 @@ impl RunFolder {
             inherited: subject.inherited_epoch(),
             last_logged: log.told.epoch,
             has_ended: log.ending.is_some(),
+            epochs: subject.job.training.epochs,
         });
         let looks = Vec::from_iter(judge.stores.iter().cloned().map(|store| {
             let judge = judge.clone();

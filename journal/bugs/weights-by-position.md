@@ -27,4 +27,16 @@ A second look found three gaps:
 - **Several label columns** had no names. They get a file of their own, whose digest reaches exports, backups and parts as the others do. That changes such a dataset's seal, and not its fingerprint.
 - **`columns.json` was compared whole,** so weights on one relation, or another order of relations, had an encoder refused. Vertices and edges now have a digest each.
 
-**Left:** a part of a file that torch has read, or a whole one whose run is elsewhere, has no names and is taken by position. **Test:** `tests/oracle/test_weights_by_name.py`.
+A third look closed the way through torch's files, and eased one refusal:
+
+| for weights that torch has read | verdict |
+|---|---|
+| patch `safetensors` and `torch.load` | It misses `torch.save` in one process and a load in the next. |
+| a mark in the numbers | It changes the bits. |
+| refuse all weights that are not known to be fresh | Nothing tells a drawn weight from a loaded one. |
+| **a hash of each exported tensor, in the user's home** | Chosen (`archive/src/known_weights.rs`). It serves job files too. The process's own memory stays, for a home that cannot be written. |
+
+- **Relations in another order** pass if the module gives the same bits under a swap and a rotation of them. That alone would be unsound: a module that is built again for the new dataset keeps a list in
+  the new order, passes that trial, and has the old weights by position. So only the module that `to_pyg()` returned may pass.
+
+**Left:** a file from another home, or one that has been changed, is taken by position. **Test:** `tests/oracle/test_weights_by_name.py`.

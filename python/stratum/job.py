@@ -230,7 +230,9 @@ class Job:
             takes_areas="roc_auc" in metrics or "average_precision" in metrics,
         )
         traced = model.trace(network, self._dataset_location(), meta, learning)
-        if inherited := origins.listed(network):
+        if inherited := origins.listed(
+            network, lambda: guard.takes_relations_by_name(network, meta)
+        ):
             traced = dataclasses.replace(
                 traced, operations=traced.operations | {"origins": inherited}
             )

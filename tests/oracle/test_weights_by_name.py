@@ -305,16 +305,36 @@ def test_a_run_resumes_whether_or_not_its_process_knows_the_weights(lab, monkeyp
     assert longer.to_pyg().state_dict().keys() == module.state_dict().keys()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="torch's files have no names")
+ELSEWHERE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only the exporter's home knows them"
+)
+
+
+@pytest.mark.parametrize("home", ["same", pytest.param("other", marks=ELSEWHERE)])
 @pytest.mark.parametrize("is_whole", [False, True])
-def test_weights_that_torch_has_read_from_a_file_keep_their_names(lab, is_whole):
+def test_weights_that_torch_has_read_from_a_file_keep_their_names(lab, monkeypatch, is_whole, home):
+    monkeypatch.setenv("XDG_STATE_HOME", str(lab.folder / "same"))
     first = job(lab, week(lab), Net())
     run, module = first.reference(lab.folder / "far/run" if is_whole else first.run), Net()
     weights = safetensors.torch.load_file(exported(lab, run))
     wanted = {name: it for name, it in weights.items() if is_whole or name.startswith("head")}
     module.load_state_dict(wanted, strict=False)
+    monkeypatch.setenv("XDG_STATE_HOME", str(lab.folder / home))
+    trained(lab, week(lab, "edges"), module)
     with pytest.raises(BadInputError, match="its classes"):
         trained(lab, week(lab, "classes"), module)
+
+
+def test_so_do_those_that_torch_has_saved_again_from_parts(lab):
+    far = replace(job(lab, week(lab), model := stratum.GCN(1, 8)), run=lab.folder / "far/run")
+    far.train(progress=False).export_parts(parts := lab.folder / "parts")
+    weights = safetensors.torch.load_file(parts / "weights.safetensors")
+    safetensors.torch.save_file(weights, file := lab.fresh("saved", ".safetensors"))
+    model = replace(model, initial_weights=file)
+    with pytest.raises(BadInputError, match=r"its classes \(head.weight, head.bias\)"):
+        trained(lab, week(lab, "classes"), model)
+    trained(lab, week(lab, "classes"), replace(model, initial_weights_for=["encoder", "convs"]))
+    trained(lab, week(lab, "classes"), model, weights_by_position=True)
 
 
 def diagnosed(lab, columns, step=7):
@@ -378,16 +398,41 @@ def test_columns_of_features_do_not_depend_on_the_edges(lab):
         trained(lab, kinds(lab, order="ba"), model)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BadInputError, reason="it might go by the dictionary's order"
-)
+class ByName(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.conv = pyg.HeteroConv({("b", it, "a"): pyg.SAGEConv((2, 2), 3) for it in "rs"})
+
+    def forward(self, x_dict, edge_index_dict):
+        return self.conv(x_dict, edge_index_dict)["a"]
+
+
 def test_a_module_that_looks_relations_up_by_name_takes_them_in_any_order(lab):
-    class ByName(nn.Module):
-        def __init__(self):
+    first = trained(lab, kinds(lab), ByName())
+    second = trained(lab, kinds(lab, relations="sr"), first.to_pyg())
+    np.testing.assert_equal(second.weights(0), first.weights())
+
+
+@pytest.mark.xfail(strict=True, raises=BadInputError, reason="their features' columns move too")
+def test_and_its_kinds_too(lab):
+    trained(lab, kinds(lab, order="ba"), trained(lab, kinds(lab), ByName()).to_pyg())
+
+
+@pytest.mark.parametrize("keeps_a_list", [False, True])
+def test_one_that_goes_by_their_order_does_not(lab, keeps_a_list):
+    class InOrder(nn.Module):
+        def __init__(self, names):
             super().__init__()
-            self.conv = pyg.HeteroConv({("b", it, "a"): pyg.SAGEConv((2, 2), 3) for it in "rs"})
+            self.convs = nn.ModuleList(pyg.SAGEConv((2, 2), 3) for _ in names)
+            self.relations = [("b", it, "a") for it in names]
 
         def forward(self, x_dict, edge_index_dict):
-            return self.conv(x_dict, edge_index_dict)["a"]
+            each = zip(self.convs, self.relations if keeps_a_list else edge_index_dict, strict=True)
+            return sum(conv((x_dict["b"], x_dict["a"]), edge_index_dict[it]) for conv, it in each)
 
-    trained(lab, kinds(lab, relations="sr"), trained(lab, kinds(lab), ByName()).to_pyg())
+    module = trained(lab, kinds(lab), InOrder("rs")).to_pyg()
+    if keeps_a_list:
+        module, state = InOrder("sr"), module.state_dict()
+        module.load_state_dict(state)
+    with pytest.raises(BadInputError, match="its types of edge"):
+        trained(lab, kinds(lab, relations="sr"), module)

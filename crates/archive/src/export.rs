@@ -52,6 +52,9 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
         Snapshot::open(&paths)?.export(&File::create(draft)?, &aliases, &origin)
     })
     .with_context(|| format!("cannot write {}", out.display()))?;
+    File::open(out)
+        .into_iter()
+        .for_each(|file| crate::known_weights::note_export(file, manifest.epoch, &origin));
     Ok(manifest.epoch)
 }
 

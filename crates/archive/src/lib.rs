@@ -6,6 +6,7 @@ pub mod backup;
 mod export;
 mod in_place;
 mod keep;
+pub mod known_weights;
 mod last_trainer;
 mod local_shards;
 mod predecessor;

@@ -1,11 +1,12 @@
 //! Refuses first weights that were made for other names than those of a new run's dataset.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use anyhow::Result;
 use serde::Deserialize;
+use stratum_archive::known_weights::origins_of_tensors;
 use stratum_archive::origin_of;
 use stratum_base::{BadInput, bad_input, input};
 use stratum_cluster::run_folder::{EVENTS, RunFolder};
@@ -22,35 +23,55 @@ const MOST_NAMED: usize = 6;
 struct Inherited {
     origin: Origin,
     parameters: BTreeSet<String>,
+    /// Whether it is that run's whole module, and is seen to look relations up by name.
+    #[serde(default)]
+    takes_relations_by_name: bool,
 }
 
 /// Fails unless each parameter that the job is given means in `dataset` what it meant where it was trained.
 pub(crate) fn check_names_of_weights(job: &Job, model: &Model, dataset: &Dataset) -> Result<()> {
-    let Some(file) = job.model.initial_weights.as_ref().filter(|_| !job.model.weights_by_position) else {
-        return Ok(());
-    };
-    let parameters = given_parameters(model, job)?;
+    let Some(file) = &job.model.initial_weights else { return Ok(()) };
+    let mut parameters = given_parameters(model, job)?;
     let place = format!("[model] initial_weights {}", file.display());
     let said = Origin::of_file(file).map_err(|error| BadInput(format!("{place}: {error}")))?;
+    let exported = if said.is_none() { origins_of_tensors(file)? } else { BTreeMap::new() };
+    if job.model.weights_by_position {
+        return Ok(());
+    }
     let by_position = "or if their positions are right, set `weights_by_position`";
-    for Inherited { origin, parameters: its } in
+    for Inherited { origin, parameters: its, takes_relations_by_name } in
         if said.is_none() { inherited_by_module(job)? } else { Vec::new() }
     {
-        if let Some(why) = misfit(&origin, Numbered::ALL, &(&its & &parameters), model, dataset)? {
+        let sorts =
+            Numbered::ALL.into_iter().filter(|&it| it != Numbered::EdgeTypes || !takes_relations_by_name);
+        if let Some(why) = misfit(&origin, sorts, &(&its & &parameters), model, dataset)? {
             bad_input!(
                 "the module came from `to_pyg()` or has a run's weights, and {why}. Draw those weights anew, as with `reset_parameters()`, \
                  {by_position}"
             );
         }
+        parameters.retain(|name| !its.contains(name));
     }
     let mut origins = match said.as_ref().is_none_or(|it| *it == Origin::default()) {
         true => origins_beside(&job.run, file, model)?,
         false => Vec::new(),
     };
     origins.extend(said.filter(|_| origins.is_empty()));
-    let misfits = origins.iter().map(|it| misfit(it, Numbered::ALL, &parameters, model, dataset));
-    // Several runs may have saved the same weights, and then any of them vouches for them.
-    if let Some([why, ..]) = misfits.collect::<Result<Option<Vec<_>>>>()?.as_deref() {
+    // Without a run that has saved them all, each tensor is judged by its exports.
+    let mut groups = vec![(origins, parameters.clone())];
+    if groups[0].0.is_empty() {
+        for (name, origins) in exported.into_iter().filter(|(name, _)| parameters.contains(name)) {
+            match groups.iter_mut().find(|group| group.0 == origins) {
+                Some(group) => _ = group.1.insert(name),
+                None => groups.push((origins, [name].into())),
+            }
+        }
+    }
+    for (origins, parameters) in groups {
+        let misfits = origins.iter().map(|it| misfit(it, Numbered::ALL, &parameters, model, dataset));
+        // Several runs may have saved the same weights, and then any of them vouches for them.
+        let misfits = misfits.collect::<Result<Option<Vec<_>>>>()?;
+        let Some([why, ..]) = misfits.as_deref() else { continue };
         let advice = match origins[0] == Origin::default() {
             true => "Export the run again with this version, so that the file has its names. Or leave",
             false => "Leave",

@@ -232,6 +232,7 @@ fn export_shards(mut parts: Parts, mut shards: Vec<HeldShard>) -> Result<Epoch> 
         shards.iter_mut().for_each(|shard| shard.holders.rotate_left(1));
         export_replicated(&shards).with_context(failed)
     })?;
+    stratum_archive::known_weights::note_export(file.try_clone()?, epoch, &parts.origin);
     parts.add_file("weights.safetensors", file)?;
     for (table, vertices, having) in snapshot.tables() {
         let rows = Vec::from_iter(having.into_iter().map(|shard| Embeddings(&shards[shard], table)));

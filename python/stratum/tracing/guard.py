@@ -521,6 +521,37 @@ def parts_when_tiny(module: Module, meta: Mapping[str, Any]) -> bool:
     return False
 
 
+def takes_relations_by_name(module: Module, meta: Mapping[str, Any]) -> bool:
+    """Whether it gives the very same numbers when the dictionaries list relations in other orders.
+
+    A swap and a rotation make every order between them.
+    """
+    graph = GraphShape.of(meta)
+    if not (kinds := graph.kinds):
+        return False
+    usual = [*range(len(kinds.relations))]
+
+    def outputs(sizes: list[int], order: list[int]) -> list[torch.Tensor]:
+        arrays = piece.finished(
+            piece.made_up(meta, sizes), meta, _task(graph), graph.outputs, False
+        )
+        arrays["edge_type"] = np.argsort(order)[arrays["edge_type"]]
+        twin = Twin(module, arrays, graph, {"nodes": []})
+        twin.kinds = replace(kinds, relations=[kinds.relations[it] for it in order])
+        with kept(module), borrowed(module, torch.clone), same_draws():
+            return [twin.call(training).detach() for training in (False, True)]
+
+    with (
+        contextlib.suppress(Exception, Undecided, Unsupported),
+        _on_a_piece(module, graph) as sizes,
+    ):
+        first = outputs(sizes, usual)
+        others = (outputs(sizes, it) for it in (usual[1::-1] + usual[2:], usual[1:] + usual[:1]))
+        is_telling = all(len(it.unique()) > 2 for it in first)
+        return is_telling and all(all(map(torch.equal, first, it)) for it in others)
+    return False
+
+
 def check_new_graph(
     module: Module,
     meta: Mapping[str, Any],

@@ -7,7 +7,7 @@ A weight that has left its part is known by its values, as `stratum/_origins.py`
 
 import json
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
@@ -18,19 +18,25 @@ from stratum._origins import recall, sampled
 from stratum.tracing.module import state_of
 
 _ATTRIBUTE = "_stratum_origin"
+_WHOLE = "_stratum_whole_of"
 # Fresh numbers correlate with the old ones by so many standard deviations once in three million.
 _DEVIATIONS = 5
 
 
 def mark(module: Module, origin: str) -> None:
     """Notes that the module's weights are of the export that has that `origin`."""
+    vars(module)[_WHOLE] = origin
     for part in module.modules():
         if samples := {name: _sample(it).tobytes() for name, it in _own_tensors(part)}:
             vars(part)[_ATTRIBUTE] = origin, samples
 
 
-def listed(module: Module) -> list[dict[str, Any]]:
-    """Each origin of the module's weights, with the parameters that still have it."""
+def listed(module: Module, takes_relations_by_name: Callable[[], bool]) -> list[dict[str, Any]]:
+    """Each origin of the module's weights, with the parameters that still have it.
+
+    Only the module that a run gave may go by names. One that is built again for another dataset may
+    hold its parts in that dataset's order, and then look up its own list.
+    """
     names, found = {id(it): name for name, it in state_of(module).items()}, defaultdict(set)
     for part in module.modules():
         origin, samples = vars(part).get(_ATTRIBUTE, ("", {}))
@@ -38,7 +44,11 @@ def listed(module: Module) -> list[dict[str, Any]]:
             now, then = _sample(tensor), np.frombuffer(samples.get(name, b""), "f4")
             if its := origin if _descends(now, then) else recall(now):
                 found[its].add(names[id(tensor)])
-    return [{"origin": json.loads(it), "parameters": sorted(found[it])} for it in sorted(found)]
+    is_whole = {*found} == {vars(module).get(_WHOLE)}
+    more = {"takes_relations_by_name": True} if is_whole and takes_relations_by_name() else {}
+    return [
+        {"origin": json.loads(it), "parameters": sorted(found[it])} | more for it in sorted(found)
+    ]
 
 
 def _own_tensors(part: Module) -> Iterator[tuple[str, torch.Tensor]]:

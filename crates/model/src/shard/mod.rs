@@ -23,7 +23,7 @@ use stratum_base::Corrupt;
 pub use self::excerpt::{Selection, excerpts};
 pub use self::growth::Growth;
 pub use self::initial::{Initial, given_parameters, initial_state, write_initial};
-pub use self::origin::{Numbered, Origin, exported_sha256, without_origin};
+pub use self::origin::{Numbered, Origin, exported_sha256, tensor_hashes, without_origin};
 pub use self::rows::TableRows;
 use self::rows::{Parts, RowReader, is_part};
 use crate::graph::Model;

@@ -5,6 +5,7 @@
 //! That dataset may have further names after those.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io::{BufRead, Read};
 use std::path::Path;
 
@@ -179,6 +180,28 @@ pub fn exported_sha256(path: &Path, aliases: &BTreeMap<String, String>) -> Resul
         })?;
     }
     Ok(format!("{:x}", hash.finalize()))
+}
+
+/// A hash of a sample of each float32 tensor in a file, by name. Those that are all one number, as in any model, have none.
+pub fn tensor_hashes(file: File) -> Result<BTreeMap<String, String>> {
+    const PIECES: usize = 16;
+    const PIECE_ENTRIES: usize = 256;
+    let (file, mut hashes) = (TensorFile::over(Box::new(file))?, BTreeMap::new());
+    for (index, tensor) in file.tensors.iter().enumerate().filter(|(_, it)| it.dtype == Dtype::F32) {
+        let (entries, mut sample) = (tensor.shape.iter().product::<usize>(), Vec::new());
+        for first in (0..entries).step_by(entries.div_ceil(PIECES).max(PIECE_ENTRIES)) {
+            let mut piece = vec![0.0; PIECE_ENTRIES.min(entries - first)];
+            file.read_from(index, first, &mut piece)?;
+            sample.extend(piece);
+        }
+        if sample.iter().any(|&it| it != sample[0]) {
+            hashes.insert(
+                tensor.name.clone(),
+                format!("{:016x}", crate::twice::digest(entries as u64, &sample)),
+            );
+        }
+    }
+    Ok(hashes)
 }
 
 impl Model {

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import stratum
+from harness import grid
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
@@ -78,7 +79,6 @@ def test_an_edge_between_two_kinds_counts_under_its_reverses_name(lab, decoder):
     assert left_out(lab, dataset, asked, genes, decoder=decoder) == wanted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="resumed runs need the same scores")
 def test_an_edge_does_not_count_against_an_answers_rank(lab):
     """Each vertex has an edge to all others but its partner, so only itself can come first."""
     pairs, ends = np.arange(COUNT).reshape(-1, 2).T, np.indices((COUNT, COUNT)).reshape(2, -1)
@@ -91,3 +91,28 @@ def test_an_edge_does_not_count_against_an_answers_rank(lab):
     training = stratum.Training(epochs=1, eval_every=1)
     run = stratum.Job(dataset, lab.fresh("run"), stratum.GCN(1, 8), training=training).train()
     assert run.history[-1].val_scores["mrr"] >= 0.5
+
+
+@pytest.mark.parametrize("sampled", [None, 20])
+def test_so_it_is_on_any_plan_and_only_for_its_own_type_by_name(lab, sampled):
+    """The scores are those of a dataset that lists the edges as pairs too."""
+    random, names = np.random.default_rng(1), np.array(["binds", "blocks", "near"])
+    ends = random.permutation(np.unique(random.integers(600, size=(30_000, 2)), axis=0))
+    kinds = names[np.arange(len(ends)) % 3]
+    rows = np.array([f"{a},{b},{kind}" for (a, b), kind in zip(ends, kinds, strict=True)])
+    edges, (train, val) = rows[600:], np.split(rows[:600][kinds[:600] != "near"][::-1], 2)
+    (lab.folder / "ids.csv").write_text("id\n" + "".join(f"{it}\n" for it in range(600)))
+    (lab.folder / "edges.csv").write_text("\n".join(["source,target,type", *edges]))
+    scores = []
+    for listed in ([], edges[kinds[600:] != "near"]):
+        lines = [f"{it},val" for it in val] + [f"{it},train" for it in (*train, *listed)]
+        (pairs := lab.fresh("pairs", ".csv")).write_text(
+            "\n".join(["source,target,type,split", *lines])
+        )
+        tables = lab.folder / "ids.csv", lab.folder / "edges.csv", lab.fresh("d")
+        dataset = stratum.Dataset.from_tables(*tables, pairs=pairs, type_column="type")
+        training = {"epochs": 1, "eval_every": 1} | ({"eval_negatives": sampled} if sampled else {})
+        job = lab.job(dataset.path, optimizer={"lr": 0.0}, training=training, **grid(3, 1))
+        saved = (lab.reference if len(listed) else lab.train)(job).events("epoch_saved")[-1]
+        scores.append((saved["val_score"], saved["metric_revision"]))
+    assert scores[0] == scores[1]

@@ -80,6 +80,8 @@ class Twin:
 
     def ranks(self, split):
         known = torch.cat([torch.stack(self.pairs(it)) for it in ("train", "val", "test")], 1)
+        ends, types = self.graph["edge_index"], self.graph["edge_type"]
+        known = torch.cat([known, torch.vstack([ends, types * ("val_edge_type" in self.graph)])], 1)
         asked, ranks = torch.stack(self.pairs(split)), []
         for side, (scores, answer, rivals) in enumerate(self.ends(split)):
             rows, found = torch.nonzero(

@@ -231,6 +231,7 @@ fn set_up(
         node,
         plan: assignment.plan.clone(),
         model: assignment.subject.model.clone(),
+        likeness: assignment.subject.likeness.clone(),
         optimizer: job.optimizer.clone(),
         training: job.training.clone(),
         dataset,

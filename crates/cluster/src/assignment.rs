@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use stratum_base::{ByteSize, NodeId, Room, bad_input};
 use stratum_control::Task;
-use stratum_graph::Meta;
+use stratum_graph::{Likeness, Meta};
 use stratum_job::{BestBy, ClusterSpec, Job, KeepEpochs, ModelSpec, OptimizerKind, TrainingSpec};
 use stratum_model::links::is_undirected;
 use stratum_model::{Model, Optimizer, Tape, shard};
@@ -64,6 +64,9 @@ pub struct Subject {
     /// The digest of each of the dataset's files of names, for a backup that only machines have written.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name_digests: Option<BTreeMap<String, String>>,
+    /// For a dataset with pairs, which edges state some. Earlier builds did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub likeness: Option<Likeness>,
     /// The edition of the tracer that wrote `model.graph`. Only that one gives the same model again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub edition: Option<u32>,
@@ -170,6 +173,7 @@ impl Subject {
             needs_third_holders: true,
             restored: None,
             name_digests: None,
+            likeness: None,
             edition: edition_of(job),
         })
     }

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use stratum_base::progress::Pace;
 use stratum_base::{NodeId, Stage};
-use stratum_graph::Meta;
+use stratum_graph::{Likeness, Meta};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_model::Model;
 pub use stratum_model::Scores;
@@ -33,6 +33,8 @@ pub struct Setup {
     pub dataset: PathBuf,
     /// What the run's dataset is. The folder may have been imported anew since the run began.
     pub meta: Meta,
+    /// Which of its edges state pairs. A node has none of its names.
+    pub likeness: Option<Likeness>,
     /// For a folder that others may write: how its files were when they last gave its fingerprint.
     pub stamp: Option<String>,
     /// A folder of this machine for shards, predictions and spilled rows. The agent removes what it takes.

@@ -3,11 +3,13 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 
 use crate::Dataset;
 use crate::names::{EDGE_TYPES_FILE, PAIR_TYPES_FILE};
 
 /// Which types of edge show a pair of each type.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Likeness {
     /// By the pair's type, the same type of edge and PyG's `rev_` of it. Any edge shows a pair that has neither.
     named: Option<Vec<[Option<u32>; 2]>>,
@@ -47,6 +49,14 @@ impl Likeness {
             Some([None, None]) => true,
             Some(types) => types[..1 + usize::from(is_reversed)].contains(&Some(edge_type)),
             None => !self.is_typed || edge_type == pair_type,
+        }
+    }
+
+    /// Whether an edge is of a pair's own type, or of its `rev_`. Unlike [`Self::shows`], it does not guess.
+    pub fn is_of(&self, edge_type: u32, pair_type: u32) -> bool {
+        match self.named.as_ref().and_then(|named| named.get(pair_type as usize)) {
+            Some(types) => types.contains(&Some(edge_type)),
+            None => self.is_typed && edge_type == pair_type,
         }
     }
 

@@ -131,7 +131,10 @@ impl Cell {
             hub_sums: vec![0.0; layout.hub_words],
             told: vec![0.0; layout.told_words],
             fetcher: Fetcher::new(layout.fetching.rows, layout.fetching.words)?,
-            decoder: demand.links().map(|links| Decoder::new(links, &part, threads)).transpose()?,
+            decoder: demand
+                .links()
+                .map(|links| Decoder::new(links.knowing(setup.likeness.as_ref()), &part, threads))
+                .transpose()?,
             sorter: Sorter::new(demand.curves(), demand.counts.tiles, plan.partitions())?,
             parking: Parking::new(&layout, program.forward.parks.len())?,
         };
@@ -174,6 +177,7 @@ impl Cell {
         ensure_intact(agree, "the job")?;
         if let Some(decoder) = &memory.decoder {
             let twin = Links::new(&self.setup.model, &self.setup.meta, training)?;
+            let twin = twin.map(|it| it.knowing(self.setup.likeness.as_ref()));
             ensure_intact(twin.as_ref() == Some(&decoder.links), "the job")?;
         }
         self.part.verify(&self.workers)?;

@@ -60,18 +60,23 @@ struct Sweep<'a> {
 struct Drawn {
     rows: Vec<u32>,
     slots: Vec<u32>,
+    /// Those of [`Pool::places`], if they are needed, and then their checksum.
+    places: Vec<[u32; 2]>,
     digest: u64,
     pool_checksum: u32,
+    places_checksum: u32,
 }
 
 impl Drawn {
     fn measure(&self) -> u64 {
-        digest(digest(0, &self.rows), &self.slots)
+        digest(digest(digest(0, &self.rows), &self.slots), &self.places)
     }
 
     fn verify(&self, links: &Links, batch: Option<u64>, pool: &Pool) -> Result<()> {
         ensure_intact(
-            self.measure() == self.digest && links.is_intact(batch, pool, self.pool_checksum),
+            self.measure() == self.digest
+                && checksum::words(&pool.places) == self.places_checksum
+                && links.is_intact(batch, pool, self.pool_checksum),
             "the negatives",
         )
     }
@@ -144,7 +149,7 @@ impl Decoder {
                     if is_last {
                         written.add(checksum::words(out));
                     }
-                    digest(0, out)
+                    Ok(digest(0, out))
                 },
             )?;
         }
@@ -164,7 +169,7 @@ impl Decoder {
                     tile.add_to(links, &mut lock(&sums));
                     written.add(checksum::words(out));
                 }
-                digest(tile.digest(), out)
+                Ok(digest(tile.digest(), out))
             },
         )?;
         peers.replicas.all_reduce(tally)?;
@@ -191,13 +196,13 @@ impl Decoder {
             (Sweep { pairing, links, pool, tiles }, Findings { sorter, census: Mutex::default() });
         sweep.in_rounds(fetcher, Columns(&[], 0), &mut blocks, |tile, decoding, (), is_last| {
             let mut own = vec![Block::zeroed(); links.score_blocks()];
-            links.add_scores(tile, decoding, &Mutex::new(&mut own));
+            links.add_scores(tile, decoding, &pairing.peers.part.dataset, &Mutex::new(&mut own))?;
             if is_last {
                 binned::merge(&mut lock(&shared), &own);
             }
             let mut made = digest(0, &own);
             links.add_keys(tile, decoding, |found| findings.take(found, &mut made, is_last));
-            made
+            Ok(made)
         })?;
         if !sorter.curves.is_empty() {
             sweep.draw_rivals(&findings)?;
@@ -209,19 +214,31 @@ impl Decoder {
     /// Draws the negatives, and gets each one's row from its owner by way of `room`.
     fn fill_pool(&mut self, Pairing { peers, batch, z, .. }: Pairing, room: &mut [f32]) -> Result<Drawn> {
         let (Self { links, pool, .. }, part, count) = (self, peers.part, peers.replicas.partitions().len());
-        let mut drawn = Drawn::default();
+        let (mut drawn, needs_places) = (Drawn::default(), batch.is_none() && links.ranks_without_edges());
         twice("the draw of negatives", |_| {
             links.draw(batch, pool);
             drawn = Drawn::default();
             for (&tile, first) in part.tiles.iter().zip((0..).step_by(part.tile_rows)) {
-                for (candidate, row) in part.dataset.read_candidates(tile)?.into_iter().zip(first..) {
-                    drawn.rows.extend(pool.held_slot(candidate).map(|_| row));
-                    drawn.slots.extend(pool.held_slot(candidate).map(|slot| slot as u32));
+                let rows = (first..).zip(part.dataset.meta().tile_range(tile));
+                for (candidate, (row, vertex)) in part.dataset.read_candidates(tile)?.into_iter().zip(rows) {
+                    let slot = pool.held_slot(candidate).map(|slot| slot as u32);
+                    drawn.rows.extend(slot.map(|_| row));
+                    drawn.slots.extend(slot);
+                    drawn.places.extend(slot.filter(|_| needs_places).map(|slot| [vertex, slot]));
                 }
             }
+            drawn.places.push([checksum::words(&drawn.places), 0]);
             drawn.digest = drawn.measure();
             Ok(drawn.digest)
         })?;
+        if needs_places {
+            pool.places.reserve_exact(links.pool_rows(false));
+            let theirs = peers.swap_lists(&vec![&drawn.places[..]; count])?;
+            for ([sum, _], places) in theirs.iter().chain([&drawn.places]).filter_map(|it| it.split_last()) {
+                pool.places.extend(places);
+                drawn.places_checksum = drawn.places_checksum.wrapping_add(*sum);
+            }
+        }
         let theirs = peers.swap_lists(&vec![&drawn.slots[..]; count])?;
         let counts = Vec::from_iter(theirs.iter().map(Vec::len));
         drawn.pool_checksum = peers.swap_rows(z, &vec![&drawn.rows[..]; count], &counts, room)?;
@@ -264,7 +281,7 @@ impl Sweep<'_> {
                     links.draw_rivals(tile, decoding, &round, |found| {
                         findings.take(found, &mut made, is_last)
                     });
-                    made
+                    Ok(made)
                 },
             )?;
             ensure_intact(round.digest() == sealed, "the count of rivals")?;
@@ -278,7 +295,7 @@ impl Sweep<'_> {
         fetcher: &mut Fetcher,
         normalizers: Columns,
         blocks: &mut (impl ExactSizeIterator<Item = (usize, T)> + Send),
-        work: impl Fn(&mut Tile, Decoding, &mut T, bool) -> u64 + Sync,
+        work: impl Fn(&mut Tile, Decoding, &mut T, bool) -> Result<u64> + Sync,
     ) -> Result<()> {
         let Pairing { peers, batch, z, .. } = self.pairing;
         let wants = |block: usize, want: &mut dyn FnMut(u32)| {
@@ -297,7 +314,7 @@ impl Sweep<'_> {
         &self,
         blocks: impl ExactSizeIterator<Item = (usize, T)> + Send,
         fetched: &Fetched,
-        work: impl Fn(&mut Tile, Decoding, &mut T, bool) -> u64 + Sync,
+        work: impl Fn(&mut Tile, Decoding, &mut T, bool) -> Result<u64> + Sync,
     ) -> Result<()> {
         let Pairing { peers: Peers { replicas, part, .. }, weights, batch, .. } = self.pairing;
         let rows = |vertex| {
@@ -311,7 +328,7 @@ impl Sweep<'_> {
             blocks.drain(replicas.generation, |(block, mut out)| {
                 twice("the decoder's work on a tile", |is_last| {
                     self.links.read(&part.dataset, part.tiles[block], batch, tile)?;
-                    Ok(work(tile, decoding, &mut out, is_last))
+                    work(tile, decoding, &mut out, is_last)
                 })
             })
         })

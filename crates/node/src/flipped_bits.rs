@@ -46,7 +46,8 @@ pub(crate) fn cell_on(
     (lines, model): (&str, ModelMaker),
     stash: Stash,
 ) -> Result<(Cell, Memory)> {
-    let meta = graph.import(&folder.join("dataset"))?.meta().clone();
+    let dataset = graph.import(&folder.join("dataset"))?;
+    let meta = dataset.meta().clone();
     let text = format!("dataset = 'd'\nrun = 'r'\n[model]\nnum_layers = 3\n{lines}");
     let job = Job::parse(&text, "job")?;
     let (model, flow) = (model(&job, &meta)?, Flow { local_edges: meta.edges, ..Flow::default() });
@@ -82,6 +83,7 @@ pub(crate) fn cell_on(
         training: job.training,
         dataset: folder.join("dataset"),
         meta,
+        likeness: Some(stratum_graph::Likeness::of(&dataset)?),
         stamp: None,
         outbox: folder.into(),
         credentials: folder.into(),

@@ -371,6 +371,7 @@ fn check(
         training: job.training.clone(),
         dataset: folder.join("dataset"),
         meta: dataset.meta().clone(),
+        likeness: stratum_graph::Likeness::of(&dataset).ok(),
         stamp: None,
         outbox: folder.into(),
         credentials: folder.join("credentials"),

@@ -107,8 +107,17 @@ impl Demand<'_> {
         let lists = 40 * self.meta.pairs.as_ref().map_or(0, |it| it.most_tile_partners) + (64 << 10);
         // The counts of rivals: two rounds, what the next is made from, and a tree or lists that may be half empty.
         let counts = 8 * links.most_wanted_bytes(self.partitions.into(), 1);
-        self.threads as u64
-            * (links.tile_bytes() + lists + (links.score_blocks() * size_of::<Block>()) as u64)
+        // A tile's edges each way and the answers that they give, and three lists of the pool's vertices.
+        let (edges, drawn) = (self.largest_tile_edges, links.pool_rows(false) as u64);
+        let tile_edges = 2 * (edges * self.meta.edge_bytes() + (16 << 10)) + 40 * edges.min(drawn);
+        let [tile_edges, places] =
+            if links.may_rank_without_edges() { [tile_edges, 32 * drawn] } else { [0; 2] };
+        places
+            + self.threads as u64
+                * (links.tile_bytes()
+                    + tile_edges
+                    + lists
+                    + (links.score_blocks() * size_of::<Block>()) as u64)
             + (4 * (rows + packed) + 48 * rows / links.width) as u64
             + counts
             + Pages::<f32>::bytes_for(own_rows * links.normalizers() as u64)

@@ -98,6 +98,8 @@ fn train_under(
     }
     check_names(&folder, &dataset)?;
     subject.name_digests = Some(dataset.name_digests()?.clone());
+    subject.likeness =
+        dataset.meta().pairs.as_ref().map(|_| stratum_graph::Likeness::of(&dataset)).transpose()?;
     check_place(job)?;
     let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
     let check_dataset = || user.check_dataset(&job.dataset, &dataset, Some(job), is_under_way);

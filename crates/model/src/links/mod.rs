@@ -22,7 +22,7 @@ mod scorer;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stratum_base::{TileId, bad_input, progress};
-use stratum_graph::{Candidate, Dataset, Meta, PairEnd, Vertex};
+use stratum_graph::{Candidate, Dataset, Likeness, Meta, PairEnd, TileEdges, Vertex};
 use stratum_job::{LinkLoss, Metric, TrainingSpec};
 use stratum_kernels::random::Stream;
 use stratum_kernels::{dense, entries};
@@ -84,6 +84,11 @@ pub struct Links {
     held_out: u64,
     /// Whether a known pair also rules out its reverse when answers are ranked.
     undirected: bool,
+    /// Whether some edges may state pairs that the dataset does not list, and ranks are taken.
+    may_rank_without_edges: bool,
+    /// Which edges those are, once that is [known](Self::knowing).
+    likeness: Option<Likeness>,
+    has_types: bool,
     stream: Stream,
     batches_per_epoch: u64,
     /// What a batch's summed loss is multiplied by: one over the ends that a batch has on average.
@@ -109,6 +114,8 @@ pub struct Tile {
     first_vertex: u32,
     candidates: Vec<Candidate>,
     ends: Vec<PairEnd>,
+    /// The edges out of its vertices and into them, while answers are ranked.
+    edges: [TileEdges; 2],
     /// [`QUERY_ROWS`] queries, their scores against the pool, and their gradients.
     queries: Vec<f32>,
     scores: Vec<f32>,
@@ -161,14 +168,25 @@ impl Links {
         }
         let scorer = Scorer::of(model);
         let gives_probabilities = scorer.as_ref().is_some_and(|it| it.gives_probabilities);
+        // Where every edge has a reverse, none says which way its pair would go.
+        let is_reciprocal = matches!(decoder, Decoder::DistMult(it) if model.parameters[it.0].shape[0] > pairs.types.max(1) as usize);
+        let edges_state_pairs = meta.edges > 0
+            && (pairs.types == 0 || meta.edge_types > 0)
+            && !(is_reciprocal && is_undirected(meta));
+        let metrics = Objective::metrics_for(meta.labels, training);
         Ok(Some(Self {
+            may_rank_without_edges: edges_state_pairs
+                && training.eval_every > 0
+                && metrics.iter().any(|it| it.ranks()),
+            likeness: None,
+            has_types: pairs.types > 0,
             decoder,
             scorer,
             parameters: parameters.into_iter().map(|it| (it, model.parameters[it.0].entries())).collect(),
             width: model.nodes[model.output().0].width,
             loss: if model.loss.is_some() { LinkLoss::BinaryCrossEntropy } else { training.link_loss() },
             own_loss: model.loss.as_ref().map(|loss| OwnLoss::new(loss, gives_probabilities)),
-            metrics: Objective::metrics_for(meta.labels, training),
+            metrics,
             metric_revision: ranking::revision(Objective::metric_for(meta.labels, training), decoder, meta),
             curves: Curves::new(meta, training),
             types: pairs.types.max(1) as usize,
@@ -220,6 +238,7 @@ impl Links {
             first_vertex: 0,
             candidates: Vec::new(),
             ends,
+            edges: Default::default(),
             queries,
             scores,
             query_gradients,

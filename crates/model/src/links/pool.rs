@@ -57,6 +57,8 @@ pub struct Pool {
     /// By slot.
     rows: Vec<f32>,
     packed: Vec<f32>,
+    /// Each vertex's row in the dataset and its slot, in order, if ranks [leave edges out](Links::ranks_without_edges).
+    pub places: Vec<[u32; 2]>,
 }
 
 impl Links {
@@ -102,12 +104,12 @@ impl Links {
     /// Room for either pool.
     pub fn pool(&self) -> Pool {
         let [rows, packed] = self.pool_words().map(|words| vec![0.0; words]);
-        Pool { width: self.width, shares: Vec::new(), rows, packed }
+        Pool { width: self.width, shares: Vec::new(), rows, packed, places: Vec::new() }
     }
 
     /// Chooses the negatives of `batch`, or those of every evaluation. Their rows are yet to be put in.
     pub fn draw(&self, batch: Option<u64>, pool: &mut Pool) {
-        pool.shares = self.drawn_shares(batch);
+        (pool.shares, pool.places) = (self.drawn_shares(batch), Vec::new());
     }
 
     /// Whether `pool` is still drawn as it was for `batch`, and its rows have this `checksum`, in each layout.
@@ -147,6 +149,12 @@ impl Pool {
         self.held_slot(vertex).filter(|&slot| slot < self.slots(vertex.kind as usize).end)
     }
 
+    /// The slot of the vertex in that row of the dataset, if it is among the negatives of `kind`.
+    pub(super) fn slot_of_row(&self, row: u32, kind: usize) -> Option<usize> {
+        let at = self.places.binary_search_by_key(&row, |place| place[0]).ok()?;
+        Some(self.places[at][1] as usize).filter(|slot| self.slots(kind).contains(slot))
+    }
+
     /// Puts a vertex's embedding in its slot.
     pub fn put(&mut self, slot: usize, row: &[f32]) {
         self.rows[slot * self.width..][..self.width].copy_from_slice(row);
@@ -155,6 +163,7 @@ impl Pool {
     /// Readies it for products, once every slot is filled.
     pub fn pack(&mut self) {
         let width = self.width;
+        self.places.sort_unstable();
         for share @ &Share { negatives, ref packed, .. } in &self.shares {
             let rows = share.negatives(&self.rows, width);
             for (words, (columns, transposed)) in packed.iter().zip([(negatives, true), (width, false)]) {

@@ -28,7 +28,10 @@ impl Reference<'_> {
         let mut normalizers = vec![0.0; self.vertices.len() * links.normalizers()];
         if !normalizers.is_empty() {
             let decoding = Decoding { weights, pool: &pool, rows: &|vertex| [self.row(z, vertex), &[]] };
-            self.each_tile(links, batch, &mut normalizers, |tile, out| links.normalize(tile, decoding, out))?;
+            self.each_tile(links, batch, &mut normalizers, |tile, out| {
+                links.normalize(tile, decoding, out);
+                Ok(())
+            })?;
         }
         let rows = &|vertex| [z, &normalizers].map(|matrix| self.row(matrix, vertex));
         let mut tally = vec![Block::zeroed(); links.gradient_blocks()];
@@ -37,6 +40,7 @@ impl Reference<'_> {
         self.each_tile(links, batch, out, |tile, out| {
             links.differentiate(tile, decoding, out);
             tile.add_to(links, &mut lock(&sums));
+            Ok(())
         })?;
         for (vertex, slot) in drawn {
             links.add_as_negative(&mut out[vertex as usize * links.width..][..links.width], slot, &tally);
@@ -62,8 +66,8 @@ impl Reference<'_> {
             Found::Wanted(wanted) => lock(&census).add(wanted),
         };
         self.each_tile(links, None, &mut nothing, |tile, _| {
-            links.add_scores(tile, decoding, &shared);
             links.add_keys(tile, decoding, take);
+            links.add_scores(tile, decoding, self.dataset, &shared)
         })?;
         loop {
             round = links.next_round(&round, std::mem::take(&mut *lock(&census)).totals());
@@ -71,7 +75,8 @@ impl Reference<'_> {
                 return Ok(tally);
             }
             self.each_tile(links, None, &mut nothing, |tile, _| {
-                links.draw_rivals(tile, decoding, &round, take)
+                links.draw_rivals(tile, decoding, &round, take);
+                Ok(())
             })?;
         }
     }
@@ -85,6 +90,7 @@ impl Reference<'_> {
             drawn.extend(all.filter_map(|(vertex, candidate)| Some((vertex, pool.held_slot(candidate)?))));
         }
         drawn.iter().for_each(|&(vertex, slot)| pool.put(slot, self.row(z, vertex)));
+        pool.places.extend(drawn.iter().map(|&(vertex, slot)| [vertex, slot as u32]));
         pool.pack();
         Ok((pool, drawn))
     }
@@ -94,13 +100,13 @@ impl Reference<'_> {
         links: &Links,
         batch: Option<u64>,
         out: &mut [T],
-        work: impl Fn(&mut Tile, &mut [T]) + Sync,
+        work: impl Fn(&mut Tile, &mut [T]) -> Result<()> + Sync,
     ) -> Result<()> {
         let parts = out.par_chunks_mut(out.len() / self.vertices.len() * self.dataset.meta().tile_rows);
         parts.enumerate().try_for_each_init(
             || links.tile(),
             |tile, (id, out)| {
-                links.read(self.dataset, TileId(id as u32), batch, tile).map(|()| work(tile, out))
+                links.read(self.dataset, TileId(id as u32), batch, tile).and_then(|()| work(tile, out))
             },
         )
     }

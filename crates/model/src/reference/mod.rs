@@ -13,7 +13,7 @@ use anyhow::Result;
 use bytemuck::Zeroable;
 use rayon::prelude::*;
 use stratum_base::{TileId, lock};
-use stratum_graph::{Dataset, Meta, TileEdges, Vertex};
+use stratum_graph::{Dataset, Likeness, Meta, TileEdges, Vertex};
 use stratum_job::{Job, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Scale, round};
@@ -66,7 +66,8 @@ impl<'a> Reference<'a> {
         let optimizer = Optimizer::new(&job.optimizer, model, training.batches_per_epoch)?;
         let tape = Tape::for_job(model, &training, meta.labels);
         let state = shard::initial_state(model, job)?.in_parallel();
-        let links = Links::new(model, meta, &training)?;
+        let likeness = Likeness::of(dataset)?;
+        let links = Links::new(model, meta, &training)?.map(|it| it.knowing(Some(&likeness)));
         let rounding = Rounding::of(&tape, 0..model.layers());
         let mut this = Self {
             dataset,

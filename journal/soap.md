@@ -4,12 +4,12 @@
 
 | one step of GCNII 32 x 256, with its guards | one thread | three |
 |---|---|---|
-| Adam | 53 ms | 22 ms |
-| Muon | 522 ms | 253 ms |
-| SOAP | 688 ms | 370 ms |
-| SOAP, `precondition_frequency = 10` | 284 ms | 182 ms |
+| Adam | 48, 53 ms | 15, 22 ms |
+| Muon | 290, 522 ms | 99, 253 ms |
+| SOAP | 578, 688 ms | 320, 370 ms |
+| SOAP, `precondition_frequency = 10` | 253, 284 ms | 101, 182 ms |
 
-That is `crates/model/examples/soap_step.rs`, once, on a busy host with AVX-512. A node steps on one thread, as its budget has one buffer. The reference gives each thread a parameter.
+That is `crates/model/examples/soap_step.rs`, twice, on a busy host with AVX-512. A node steps on one thread, as its budget has one buffer. The reference gives each thread a parameter.
 
 | question | chosen | why |
 |---|---|---|

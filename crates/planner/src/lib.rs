@@ -92,6 +92,20 @@ pub fn plan(job: &Job, model: &Model, dataset: &dyn Graph, resources: &Resources
     on_threads(MOST_THREADS, || choose(job, model, &Splits::of(dataset, job.plan.random_tiles)?, resources))
 }
 
+/// The same for fewer machines than the job's, with as many of its pins as they can hold. There is none if nothing fits.
+pub fn plan_for_fewer(
+    job: &Job,
+    model: &Model,
+    dataset: &dyn Graph,
+    resources: &Resources,
+) -> Result<Option<Planned>> {
+    on_threads(MOST_THREADS, || {
+        let graph = &Splits::of(dataset, job.plan.random_tiles)?;
+        let programs = &Programs::new(model.clone(), &graph.meta, job)?;
+        replan::nearest_to_pins(Search { job, programs, graph, resources })
+    })
+}
+
 /// About what [`plan`] would predict, from the dataset's summary alone.
 pub fn estimate(job: &Job, model: &Model, dataset: &Dataset, resources: &Resources) -> Result<Prediction> {
     on_threads(MOST_THREADS, || {

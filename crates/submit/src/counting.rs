@@ -13,6 +13,7 @@ use stratum_base::{TileId, lock, warn};
 use stratum_graph::Dataset;
 use stratum_job::Job;
 use stratum_planner::{Counted, Graph, Partitioning};
+use stratum_protocol::Machine;
 use stratum_supply::Need;
 
 use crate::session::{Offer, Session};
@@ -89,10 +90,9 @@ impl ClusterGraph {
         let (split, machines) = {
             let mut offer = lock(&self.offer);
             offer.splits.push(Arc::downgrade(&offered));
-            (
-                offer.splits.len() - 1,
-                Vec::from_iter(offer.directory.roster.contacts().values().map(|it| it.address)),
-            )
+            let is_asked = |name: &Machine| offer.in_touch.is_empty() || offer.in_touch.contains(name);
+            let asked = offer.directory.roster.contacts().iter().filter(|(name, _)| is_asked(name));
+            (offer.splits.len() - 1, Vec::from_iter(asked.map(|(_, it)| it.address)))
         };
         anyhow::ensure!(!machines.is_empty(), "none has joined");
         let (location, fingerprint) = (&self.location, &self.meta().fingerprint);

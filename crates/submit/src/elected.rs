@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use stratum_agent::planner::{Briefing, Proposal};
-use stratum_base::timeouts::{HEARTBEAT, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
 use stratum_base::{Refused, lock};
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::net::{Client, Directory, Interface, Query, Server, Usage};
@@ -103,6 +103,8 @@ impl Polled {
             self.reports
                 .extend(gather(&reports).into_iter().map(|(machine, it)| (machine, (Instant::now(), it))));
             self.reports.retain(|_, (heard, _)| heard.elapsed() < SILENCE);
+            let in_touch = self.reports.iter().filter(|(_, (heard, _))| heard.elapsed() < LATE);
+            lock(&self.offer).in_touch = in_touch.map(|(machine, _)| machine.clone()).collect();
             if self.run().is_some_and(|run| run.phase == Phase::Failed) {
                 continue;
             }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use stratum_archive::{Holder, records_from};
@@ -33,6 +34,12 @@ pub fn plan(
     let resources = Resources { needs_third_holders: subject.needs_third_holders, ..resources };
     let planned = stratum_planner::plan(&subject.job, &subject.model, dataset, &resources)?;
     Ok((Assignment::new(subject.clone(), &planned, resources, goal), planned.prediction))
+}
+
+/// The fewest of its machines that a job starts on. It does without a quarter at most, as a detached run does.
+fn fewest_machines(job: &Job) -> usize {
+    let count = job.cluster.machine_count();
+    (count - count / 4).max(job.cluster.copies() as usize).min(count)
 }
 
 /// Refuses a job that could not save an epoch on as many machines as it promises.
@@ -98,7 +105,7 @@ impl Session<'_> {
         self.await_machines(1)?;
         self.statuses.keys().take(1).try_for_each(|first| self.learn_roster_from(first))?;
         self.linger(RECONNECT, |session| session.statuses.len() >= session.roster().contacts().len())?;
-        let (ours, count) = (self.folder.assignment()?, job.cluster.machine_count());
+        let ours = self.folder.assignment()?;
         if let Some(ours) = &ours
             && let Err(refusal) = self.rule_out_a_copy(ours, job)
         {
@@ -107,7 +114,9 @@ impl Session<'_> {
             }
             return Err(refusal);
         }
-        let Some(theirs) = self.ask_for_assignment(count)? else {
+        // The one machine that is missing may be all that is left of a run that has begun.
+        let fewest = if ours.is_some() { job.cluster.machine_count() } else { fewest_machines(job) };
+        let Some(theirs) = self.ask_for_assignment(job, fewest)? else {
             // Those that answer are new, and the run's own may be at work elsewhere.
             let is_unended = |ours: &Assignment| {
                 ours.etcd.is_some()
@@ -172,7 +181,7 @@ impl Session<'_> {
             // The first to answer may be hosts that the other folder has not had.
             self.linger(REPLACE_AFTER, |it| it.statuses.len() >= count || it.user.has_interrupted())?;
         }
-        let Some(theirs) = self.ask_for_assignment(count)? else { return Ok(()) };
+        let Some(theirs) = self.ask_for_assignment(job, count)? else { return Ok(()) };
         if !self.folder.is_elsewhere_than(&theirs) {
             return Ok(());
         }
@@ -186,13 +195,13 @@ impl Session<'_> {
         })
     }
 
-    /// The newest assignment that the machines have, of which there should be `count`.
-    fn ask_for_assignment(&mut self, count: usize) -> Result<Option<Assignment>> {
+    /// The newest assignment that the machines have. That they have none is believed only once they [have come](Self::have_come).
+    fn ask_for_assignment(&mut self, job: &Job, fewest: usize) -> Result<Option<Assignment>> {
         let has_assignment =
             |session: &Self| session.statuses.values().any(|it| it.heartbeat.assignment.0 > 0);
         loop {
             // The first machines to answer may be those with empty disks.
-            self.await_until(|session| has_assignment(session) || session.statuses.len() >= count)?;
+            self.await_until(|session| has_assignment(session) || session.have_come(job, fewest))?;
             let newest = self.statuses.iter().max_by_key(|(_, status)| status.heartbeat.assignment);
             let (machine, client) = (newest.context("no machine is wanted")?.0.clone(), self.client.clone());
             let address = self.address_of(&machine)?;
@@ -274,6 +283,13 @@ impl Session<'_> {
         self.await_until(|session| session.statuses.len() >= count)
     }
 
+    /// Whether the job's machines are all heard, or the `fewest` of them are and the rest have been waited for.
+    fn have_come(&self, job: &Job, fewest: usize) -> bool {
+        let grace = job.cluster.replace_after_seconds.map_or(REPLACE_AFTER, Duration::from_secs).max(SILENCE);
+        let is_waited_out = self.clock.now().saturating_sub(self.last_arrival) >= grace;
+        self.statuses.len() >= if is_waited_out { fewest } else { job.cluster.machine_count() }
+    }
+
     fn await_until(&mut self, are_enough: impl Fn(&Self) -> bool) -> Result<()> {
         let mut announced = (self.clock.now() + RECONNECT, None);
         while !are_enough(self) {
@@ -299,14 +315,39 @@ impl Session<'_> {
         Ok(are_back(self))
     }
 
-    /// Waits for the job's number of machines and measures them. Any more are spares.
+    /// Plans for the job's machines, or for most of them if the rest are late and a plan fits. The run grows when they come.
+    pub fn plan_for_machines(
+        &mut self,
+        subject: &Subject,
+        dataset: &ClusterGraph,
+    ) -> Result<(Assignment, Prediction)> {
+        let (job, goal) = (&subject.job, subject.goal());
+        let (count, mut fewest) = (job.cluster.machine_count(), fewest_machines(job));
+        loop {
+            let resources = self.measure_machines(job, fewest)?;
+            let present = resources.machines.len();
+            if present == count {
+                return plan(subject, dataset, resources, goal);
+            }
+            let resources = Resources { needs_third_holders: subject.needs_third_holders, ..resources };
+            let only = format!("only {present} of the job's {count} machines have joined");
+            if let Some(planned) = stratum_planner::plan_for_fewer(job, &subject.model, dataset, &resources)? {
+                self.user.note(format!("{only}, so it starts on those, and takes the rest when they come"));
+                return Ok((Assignment::new(subject.clone(), &planned, resources, goal), planned.prediction));
+            }
+            self.user.note(format!("{only}, and no plan fits those"));
+            fewest = present + 1;
+        }
+    }
+
+    /// Waits until the machines [have come](Self::have_come), and measures them. Any more than the job's are spares.
     ///
     /// If one fails, all are measured again, and those that have failed most often give way to the spares.
-    pub fn measure_machines(&mut self, job: &Job) -> Result<Resources> {
+    fn measure_machines(&mut self, job: &Job, fewest: usize) -> Result<Resources> {
         let (count, links) = (job.cluster.machine_count(), !job.cluster.states_its_links());
         let mut failures = BTreeMap::<Machine, u32>::new();
         loop {
-            self.await_machines(count)?;
+            self.await_until(|session| session.have_come(job, fewest))?;
             let mut machines = Vec::from_iter(self.statuses.keys().cloned());
             machines.sort_by_key(|machine| failures.get(machine).copied());
             machines.truncate(count);
@@ -339,7 +380,12 @@ impl Session<'_> {
                 None => {
                     let (folder, launcher) = (self.folder.clone(), job.cluster.launcher);
                     let run_disk = Some(self.meanwhile(move || folder.disk(launcher))?);
-                    return Ok(Resources { run_disk, ..Resources::separate(job, measured) });
+                    // The nodes of the missing machines are left for them.
+                    let present = measured.len();
+                    measured.resize(count, measured[0].clone());
+                    let mut resources = Resources { run_disk, ..Resources::separate(job, measured) };
+                    resources.machines.truncate(present);
+                    return Ok(resources);
                 }
             }
         }

@@ -67,6 +67,8 @@ pub(crate) struct Offer {
     initial: Option<Arc<InitialShards>>,
     estate: Arc<Estate>,
     pub directory: Directory,
+    /// The machines that were last in touch. The directory never forgets one.
+    pub in_touch: Vec<Machine>,
     /// How far this command has got with the job's `backup`.
     pub backup: Option<Progress>,
     /// As JSON, for as long as each is being counted.
@@ -97,6 +99,8 @@ pub struct Session<'a> {
     /// The latest status of each machine that has not fallen silent, with or without a slot.
     pub statuses: BTreeMap<Machine, Status>,
     heard: BTreeMap<Machine, Time>,
+    /// When a machine last joined, or came back.
+    pub last_arrival: Time,
     pub clock: Clock,
     /// The run's log, while the command trains.
     pub log: Option<Log>,
@@ -206,6 +210,7 @@ impl<'a> Session<'a> {
             sender: Sender::new(credentials.clone(), &Caller { name: SUBMITTER.into(), contact }),
             statuses: BTreeMap::new(),
             heard: BTreeMap::new(),
+            last_arrival: Time::ZERO,
             clock: Clock::default(),
             log: None,
             monitor: None,
@@ -559,6 +564,8 @@ impl<'a> Session<'a> {
         let now = self.clock.now();
         self.heard.retain(|_, heard| now < *heard + SILENCE);
         self.statuses.retain(|machine, _| self.heard.contains_key(machine));
+        let in_touch = self.heard.iter().filter(|&(_, &heard)| now < heard + LATE);
+        lock(&self.offer).in_touch = in_touch.map(|(machine, _)| machine.clone()).collect();
         self.meet_launched_agents();
         self.serve_restorer();
         self.keep_up()?;
@@ -816,7 +823,9 @@ impl<'a> Session<'a> {
             self.file_assignment();
         }
         self.losses.knows_latest |= status.heartbeat.vouches_for(self.told().epoch);
-        self.heard.insert(from.name.clone(), now);
+        if self.heard.insert(from.name.clone(), now).is_none() {
+            self.last_arrival = now;
+        }
         self.statuses.insert(from.name.clone(), status);
     }
 

@@ -460,9 +460,8 @@ impl Run<'_> {
         let (mut assignment, prediction) = match carried {
             Some(theirs) => (theirs, None),
             None => {
-                let resources = self.session.measure_machines(&subject.job)?;
-                plan(subject, &*self.dataset, resources, goal)
-                    .map(|(new, prediction)| (new, Some(prediction)))?
+                let (new, prediction) = self.session.plan_for_machines(subject, &self.dataset)?;
+                (new, Some(prediction))
             }
         };
         assignment.spec.goal = goal;

@@ -333,7 +333,7 @@ impl Fitter<'_> {
 }
 
 /// The best plan with all the job's pins, or else without its partitions, without its grid, or with none.
-fn nearest_to_pins(search: Search) -> Result<Option<Planned>> {
+pub(crate) fn nearest_to_pins(search: Search) -> Result<Option<Planned>> {
     let all = search.job.plan.clone();
     let any_partitions = PlanSpec { partitions: None, use_all_nodes: false, ..all.clone() };
     let any_grid = PlanSpec { stages: None, layers_per_stage: None, ..any_partitions.clone() };

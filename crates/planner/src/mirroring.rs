@@ -38,7 +38,7 @@ const MIRRORS_PER_VERTEX: f64 = 1.3;
 const LEAST_TILES_TO_MOVE: u64 = 16;
 
 /// The list is tried with these shares of the room, until it fits.
-const RETREATS: [f64; 3] = [1.0, 0.9, 0.7];
+pub(crate) const RETREATS: [f64; 3] = [1.0, 0.9, 0.7];
 
 /// Listed mirrors save about this share of what partial sums cost, if there is room for one to so many sums.
 const SAVED_SHARE: f64 = 0.15;
@@ -189,7 +189,7 @@ impl<'a> Search<'a> {
     }
 
     /// The most listed mirrors that each partition is expected to hold.
-    fn room_for_mirrors(&self, winner: &Candidate<'a>) -> Vec<u64> {
+    pub fn room_for_mirrors(&self, winner: &Candidate<'a>) -> Vec<u64> {
         let (layout, partitions) = (&winner.layout, u64::from(winner.layout.split.partitions()));
         let most = self.graph.meta.vertices;
         let held = Vec::from_iter((0..partitions as usize).map(|at| layout.class_of(at).worst.mirrors));

@@ -231,7 +231,7 @@ impl<'a> Search<'a> {
         Placement::all(self.resources, partitions, stages).into_iter().map(Arc::new).collect()
     }
 
-    fn layouts_on(&self, placement: &Arc<Placement>, split: &Arc<Split>) -> Vec<Layout<'a>> {
+    pub fn layouts_on(&self, placement: &Arc<Placement>, split: &Arc<Split>) -> Vec<Layout<'a>> {
         let threads = grids::threads_worth_trying(self.job, placement, split.mean.tiles);
         threads
             .iter()

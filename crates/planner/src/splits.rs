@@ -221,7 +221,8 @@ impl<'a> Splits<'a> {
         self.count_once(&split.sizes, self.above_all_degrees(), listing.owners.clone(), listed)
     }
 
-    fn count_once(
+    /// The split with these owners and mirrors, counted over every edge.
+    pub fn count_once(
         &self,
         sizes: &Sizes,
         hub_degree: u64,

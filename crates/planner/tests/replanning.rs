@@ -374,6 +374,60 @@ fn a_run_shrinks_onto_its_survivors_and_grows_again() {
     }
 }
 
+/// Follows a change of machines, and returns how many tiles have another machine afterwards.
+fn tiles_moved(run: &mut Run, findings: Findings) -> u64 {
+    let homes = |Run { planned: Planned { plan, .. }, resources, .. }: &Run| {
+        let machine = |owner: usize| plan.cells[owner * plan.stages() as usize].machine as usize;
+        Vec::from_iter(plan.owners.iter().map(|it| resources.machines[machine(it.index())].name.clone()))
+    };
+    let before = homes(run);
+    run.follow(&findings);
+    assert!(run.planned.plan.is_well_formed(run.model.layers(), GRAPH.meta()));
+    before.iter().zip(homes(run)).filter(|(was, is)| *was != is).count() as u64
+}
+
+fn without(name: &str) -> Findings {
+    Findings { lost: vec![name.into()], ..Findings::default() }
+}
+
+#[test]
+fn only_the_tiles_that_must_move_do_when_a_machine_goes_and_another_comes() {
+    type Change = fn(&mut Resources);
+    let in_racks: Change = |all| {
+        for (at, machine) in all.machines.iter_mut().enumerate() {
+            machine.hardware.rack = format!("r{}", at / 4).parse().ok();
+        }
+    };
+    let cases: [(&str, Hardware, Change); 4] = [
+        ("stages = 1", HARDWARE, |_| ()),
+        (ELEVEN, SLOW_LINKS, |_| ()),
+        ("partitions = 11, stages = 1, relays = true", SLOW_LINKS, in_racks),
+        ("stages = 2, use_all_nodes = true", HARDWARE, |all| all.machines.iter_mut().for_each(|it| it.nodes = 2)),
+    ];
+    for (pins, hardware, change) in cases {
+        let mut run = Run::new(pins, hardware, change);
+        run.job.cluster.nodes = Some(run.resources.nodes());
+        let (whole, like) = (run.seconds(), run.resources.machines[5].hardware);
+        let (share, listed) = (u64::from(GRAPH.meta().tiles().div_ceil(11)), run.planned.plan.listed.clone());
+        assert!(tiles_moved(&mut run, without("m5")) <= share, "{pins}");
+        assert!(run.seconds() < 1.3 * whole, "{pins}: {}", run.planned.prediction);
+        let (kept, first) = (&run.planned.plan.listed.0[0], &listed.0[0]);
+        assert!(kept.iter().all(|it| first.contains(it)) && 10 * kept.len() > 9 * first.len(), "{pins}");
+        let joined = vec![("new".into(), like)];
+        assert!(tiles_moved(&mut run, Findings { joined, ..Findings::default() }) <= 2 * share, "{pins}");
+        assert!(run.seconds() < 1.05 * whole, "{pins}: {}", run.planned.prediction);
+    }
+}
+
+#[test]
+fn survivors_whose_memory_is_full_give_up_mirrors_for_the_new_tiles() {
+    let mut run = Run::new(ELEVEN, SLOW_LINKS, |it| it.cap_bytes = 175_000_000);
+    let (share, mirrors) = (run.tiles_on("m0"), run.planned.plan.listed.count());
+    assert_eq!(tiles_moved(&mut run, without("m0")), share);
+    assert!((mirrors / 4..mirrors * 3 / 4).contains(&run.planned.plan.listed.count()));
+    assert!(run.planned.prediction.peak_node_bytes <= 175_000_000);
+}
+
 #[test]
 fn survivors_that_cannot_hold_the_job_are_refused() {
     let run = Run::new(ELEVEN, HARDWARE, |it| it.cap_bytes = 200_000_000);

@@ -114,6 +114,12 @@ impl Tiles {
         self.by_tile(&rebalance(&self.groups, &self.by_group(owners), shares, unexplained))
     }
 
+    /// Deals the tiles that have no owner, and fills the partitions that have no tiles. Few others move, if any.
+    pub fn hand_over(&self, owners: &[Option<Partition>], shares: &[f64]) -> Vec<Partition> {
+        let owners = Vec::from_iter(owners.iter().copied().step_by(self.tiles_a_group));
+        self.by_tile(&Deal::handed_over(&self.groups, shares, &owners))
+    }
+
     /// Each partition's load, given the owner of each tile.
     pub fn loads_by_owner(&self, owners: &[Partition], partitions: u32) -> Vec<Load> {
         self.groups.loads_by_owner(self.by_group(owners).iter().map(|owner| owner.0), partitions)

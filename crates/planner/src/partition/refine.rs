@@ -17,6 +17,9 @@ const MOST_SWEEPS: usize = 8;
 /// Besides the partitions that it is tied to, a member considers this many that rotate.
 const STRANGERS: usize = 16;
 
+/// A whole partition is filled one member at a time, so each is chosen from a sample.
+const MOST_COMPARED: usize = 512;
+
 /// The members of a graph, each in a partition.
 pub(super) struct Deal<'a> {
     graph: &'a TileGraph,
@@ -64,10 +67,7 @@ impl<'a> Deal<'a> {
     fn packed(graph: &'a TileGraph, shares: &'a [f64]) -> Self {
         let mut deal = Self::new(graph, shares, Vec::new());
         deal.owners = vec![0; graph.loads.len()];
-        let size = |member: usize| (0..3).map(|kind| graph.loads[member][kind] / deal.mean[kind]).sum();
-        let mut members: Vec<(f64, usize)> = (0..graph.loads.len()).map(|m| (size(m), m)).collect();
-        members.sort_by(|a, b| b.0.total_cmp(&a.0));
-        for (_, member) in members {
+        for member in deal.largest_first(0..graph.loads.len()) {
             progress::note();
             let load = graph.loads[member];
             let crowding = |partition: usize| deal.crowding(deal.fullness(partition, load, 0.5), load);
@@ -76,6 +76,36 @@ impl<'a> Deal<'a> {
             deal.loads[emptiest] = plus(deal.loads[emptiest], load);
         }
         deal
+    }
+
+    fn largest_first(&self, members: impl Iterator<Item = usize>) -> Vec<usize> {
+        let size = |member: usize| (0..3).map(|kind| self.graph.loads[member][kind] / self.mean[kind]).sum();
+        let mut members: Vec<(f64, usize)> = members.map(|member| (size(member), member)).collect();
+        members.sort_by(|a, b| b.0.total_cmp(&a.0));
+        members.into_iter().map(|(_, member)| member).collect()
+    }
+
+    /// Gives each member that has no owner to the best of the partitions that are short of rows, and evens the rows out.
+    pub fn handed_over(
+        graph: &'a TileGraph,
+        shares: &'a [f64],
+        owners: &[Option<Partition>],
+    ) -> Vec<Partition> {
+        // Until then, one more partition has them.
+        let (partitions, mut deal) = (shares.len(), Self::new(graph, shares, Vec::new()));
+        deal.owners = owners.iter().map(|owner| owner.map_or(partitions as u32, |it| it.0)).collect();
+        deal.loads = graph.loads_by_owner(deal.owners.iter().copied(), partitions as u32 + 1);
+        deal.weights = FIRMER[0];
+        for member in deal.largest_first((0..owners.len()).filter(|&member| owners[member].is_none())) {
+            let load = graph.loads[member];
+            let is_short = |&to: &usize| deal.fullness(to, load, 0.0)[ROWS] < deal.mean[ROWS];
+            let cost =
+                |to: usize| deal.crowding(deal.fullness(to, load, 0.5), load) - deal.tie_to(member, to);
+            deal.shift(member, least_by((0..partitions).filter(is_short), cost).unwrap_or(0));
+        }
+        deal.loads.pop();
+        deal.even_rows(MOST_COMPARED);
+        deal.owners.into_iter().map(Partition).collect()
     }
 
     /// Adds load that stays where it is.
@@ -95,7 +125,7 @@ impl<'a> Deal<'a> {
             self.weights = weights;
             self.settle();
         }
-        self.even_rows();
+        self.even_rows(usize::MAX);
         self.owners.into_iter().map(Partition).collect()
     }
 
@@ -127,8 +157,9 @@ impl<'a> Deal<'a> {
         best.map(|to| self.shift(member, to)).is_some()
     }
 
-    /// Hands the cheapest tile from the fullest partition to the emptiest, while that narrows the gap.
-    fn even_rows(&mut self) {
+    /// Hands the cheapest tile from the fullest partition to the emptiest, while that narrows the gap. It is the
+    /// cheapest of about so many.
+    fn even_rows(&mut self, compared: usize) {
         let mut members = vec![Vec::new(); self.loads.len()];
         self.owners.iter().enumerate().for_each(|(member, &owner)| members[owner as usize].push(member));
         loop {
@@ -139,7 +170,8 @@ impl<'a> Deal<'a> {
             let to = empty.or(least_by(0..members.len(), rows)).unwrap_or(0);
             let narrows = |member: usize| self.gap(member, to)[ROWS] < -1e-9;
             let cost = |m: usize| self.balance_change(m, to) + self.tie_to(m, from) - self.tie_to(m, to);
-            let movable = members[from].iter().copied().filter(|&member| empty.is_some() || narrows(member));
+            let some = members[from].iter().copied().step_by(members[from].len().div_ceil(compared));
+            let movable = some.filter(|&member| empty.is_some() || narrows(member));
             let Some(member) = least_by(movable, cost) else { return };
             members[from].retain(|&other| other != member);
             members[to].push(member);

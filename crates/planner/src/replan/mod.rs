@@ -5,6 +5,7 @@
 //! the machines as they are now, and its winner is taken if it passes a `trial` on the epochs that follow.
 
 mod measured;
+mod membership;
 mod reviews;
 mod trial;
 
@@ -174,7 +175,7 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
         if is_settled && is_as_planned(running, &offered) {
             return Ok(None);
         }
-        let mut best = nearest_to_pins(fitter.search(&offered))?;
+        let mut best = membership::best_plan(fitter.search(&offered), running, modelled_seconds)?;
         let is_unsure = |it: &Planned| {
             grid(&it.plan) != grid(plan)
                 && it.prediction.epoch_seconds > (1.0 - LEAST_GAIN) * modelled_seconds

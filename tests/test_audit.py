@@ -254,6 +254,14 @@ def test_only_a_change_of_plan_by_choice_excuses_a_restart(tmp_path, before, rea
     assert ("a pause costs only its length" not in found) == is_a_pause
 
 
+@pytest.mark.parametrize("faults", [1, 2, 3])
+def test_only_a_machine_that_was_struck_three_times_may_give_way(tmp_path, faults):
+    earlier = [note | {"id": 10 + at, "time": 0} for at in range(faults - 1) for note in FREEZE]
+    swap = stalled(35, 2, 3) | {"reason": "machine m1 keeps freezing or dying, and is replaced"}
+    found = breaches_of(tmp_path, [STALL, RESUME, swap, resumed(1, 36)], earlier + FREEZE)
+    assert ("no false stall" in found) == (faults < 3)
+
+
 @pytest.mark.parametrize(("restarted_at", "is_a_pause"), [(23, True), (21.5, False)])
 def test_a_recheck_excuses_only_its_own_restarts(tmp_path, restarted_at, is_a_pause):
     paused = [saved(2, 1.5, seconds=1), STALL, resumed(2, 21), saved(3, 22, seconds=19)]

@@ -640,6 +640,8 @@ class Reservation:
     def __init__(self, request: Request) -> None:
         self.request, self.command = request, os.urandom(8).hex()
         self.members: dict[str, dict[str, Any]] = {}
+        # Where each machine last answered, until Ray finds that host dead.
+        self.hosts: dict[str, str] = {}
         self.said: dict[str, str] = {}
         self.noted: set[str] = set()
         # An actor that is not detached lives only as long as the handle that made it.
@@ -711,6 +713,7 @@ class Reservation:
                 self._leave_scratch(actors[name], self.members.pop(name))
         agents = {name: it["address"] for name, it in self.members.items() if it["address"]}
         self.say("agents", json.dumps({"agents": agents}, sort_keys=True))
+        self._tell_of_dead_hosts()
         for name, member in self.members.items():
             if self.lifetime and member["ip"] not in self.noted:
                 with contextlib.suppress(OSError):
@@ -725,6 +728,14 @@ class Reservation:
             self.has_started = True
             if self.is_new:
                 _print(f"Ray has reserved {count} machines as {request.reservation}")
+
+    def _tell_of_dead_hosts(self) -> None:
+        self.hosts |= {name: member["ip"] for name, member in self.members.items()}
+        if silent := self.hosts.keys() - self.members.keys():
+            alive = {node["NodeManagerAddress"] for node in ray.nodes() if node["Alive"]}
+            for name in sorted(name for name in silent if self.hosts[name] not in alive):
+                del self.hosts[name]
+                _print(json.dumps({"dead": name}))
 
     def _replace(self, actor: Any) -> None:
         """Ends an actor of another version. The next starts on its host, and so with its disk."""

@@ -54,6 +54,7 @@ run on real machines.
 """
 
 import json
+import re
 import threading
 import time
 from bisect import bisect
@@ -148,15 +149,23 @@ class Record:
     def until_moved(self, fault: Fault) -> float:
         """The fault's `over`, or an earlier time at which a saving run chose to change its plan.
 
-        That starts nodes again whatever the fault, and so does a check by `recompute_every`. A move
-        that follows a stall is not by choice.
+        That starts nodes again whatever the fault, and so do a check by `recompute_every` and a
+        machine that gives way. A move that follows a stall is not by choice.
         """
         until = min([fault.over] + [since for since, end in self.rechecks() if end > fault.began])
+        later = (stall for stall in self.events("stalled") if stall["time"] > fault.healed)
+        until = min([until] + [stall["time"] for stall in later if self.gives_way(stall)])
         news = self.seen("epoch_saved", "stalled", "resumed", "replanned")
         for before, event in pairwise(e for e in news if fault.began < e["time"] < until):
             if (before["event"], event["event"]) == ("epoch_saved", "replanned"):
                 return event["time"]
         return until
+
+    def gives_way(self, stall: dict) -> bool:
+        """Whether it tells of replacing a machine that three faults or more have really struck."""
+        named = re.search(r"machine (\S+) keeps freezing or dying", stall["reason"])
+        struck = (f for f in self.faults if named and named[1] in f.machines)
+        return sum(fault.began < stall["time"] for fault in struck) >= 3
 
     def rechecks(self) -> list[tuple[float, float]]:
         """When the epochs before and after each check by `recompute_every` were saved."""

@@ -213,7 +213,7 @@ def never_false(record: Record) -> Iterator[str]:
             yield f"at {note['time']:.1f}, on the login machine: {note['line']}"
     for stall in record.events("stalled"):
         is_excused = any(fault.began <= stall["time"] <= fault.over for fault in excuses)
-        if not is_excused and not _awaits_scheduler(record, stall):
+        if not (is_excused or _awaits_scheduler(record, stall) or record.gives_way(stall)):
             last = [fault for fault in record.faults if fault.began <= stall["time"]][-1:]
             yield f"at {stall['time']:.1f}, after {', '.join(map(str, last))}: {stall['reason']}"
 

@@ -69,6 +69,17 @@ def test_a_spare_takes_over_from_a_host_that_ray_drains(lab, site):
     underway.save_more()
 
 
+def test_a_host_that_ray_finds_dead_is_not_waited_for(lab, site):
+    for ip in [*WORKERS, "10.0.0.5"]:
+        site.add_worker(ip)
+    underway = Underway(lab, ray_job(site, machines=3, spares=1, replace_after_seconds=3600))
+    underway.save_more()
+    node, before = underway.run.events("node_started")[0], len(underway.run.events())
+    site.destroy(node["address"].partition(":")[0])
+    underway.await_recovery(before)
+    assert underway.run.events("node_started")[-1]["machine"] != node["machine"]
+
+
 def test_a_stopped_run_goes_on_when_all_its_machines_are_gone(lab, site):
     underway = Underway(lab, ray_job(site, machines=2, ports="9000-9099"))
     underway.wait_for("a complaint", lambda: "waiting for Ray" in underway.train.log.read_text())

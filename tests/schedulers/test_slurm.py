@@ -74,6 +74,17 @@ def test_a_failed_machine_is_replaced(lab, site, job, spares, requeues):
     underway.conclude()
 
 
+def test_a_host_that_is_down_is_not_waited_for(lab, site, job):
+    underway = Underway(lab, job.update(cluster={"spares": 1, "replace_after_seconds": 3600}))
+    underway.save_more()
+    before = len(job.run.events())
+    victim = max(event["machine"] for event in job.run.events("node_started"))
+    site.ask("scontrol", "update", f"nodename=m{int(victim[1:]) + 1}", "state=down", "reason=test")
+    underway.await_recovery(before)
+    started = [it for it in job.run.events()[before:] if it["event"] == "node_started"]
+    assert started and victim not in {it["machine"] for it in started}
+
+
 def test_the_users_own_batch_script_and_then_predictions(lab, site, job):
     site.ask("sbatch", "--wait", "--nodes=3", f"--wrap={lab.binary} train {job.path}")
     assert job.run.history() == lab.reference(job).history()

@@ -131,6 +131,7 @@ impl Loop {
                             self.agent.on_log(now);
                         }
                         self.agent.on_checked(follow.checked);
+                        self.agent.on_dead(&follow.dead);
                         self.reported = self.reported.max(follow.reported);
                         self.context.note_submitter(from.contact.address);
                     }

@@ -61,6 +61,9 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::Count(task) => {
             bytes_answer(watched(|| Ok(serde_json::to_vec(&super::counting::count(context, &task)?)?)))
         }
+        Query::FetchAhead(ahead) => bytes_answer(
+            super::tiles::fetch_ahead(context, &ahead).and_then(|()| Ok(serde_json::to_vec(&())?)),
+        ),
         Query::Trace => file(&context.outbox.trace_path()),
         Query::Inflow(neighbours) => json_answer(&super::probe::inflow(&context.client, &neighbours)?),
         Query::Hardware(neighbours) => unless_the_disk_hangs(context, move |context| {

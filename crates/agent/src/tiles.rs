@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use stratum_base::progress::watched;
 use stratum_base::{NodeId, Partition, lock, warn};
 use stratum_cluster::assignment::Assignment;
-use stratum_cluster::net::Query;
+use stratum_cluster::net::{Ahead, Query};
 use stratum_cluster::process::background;
 use stratum_graph::partial::Unwritable;
 use stratum_plan::Stash;
@@ -113,6 +113,39 @@ fn is_current(context: &AgentContext, assignment: &Assignment) -> bool {
 pub fn answer(context: &AgentContext, request: &Request) -> Result<Vec<u8>> {
     let assignment = context.assignment().context("it has no job yet")?;
     watched(|| context.tile_cache.answer(sources(context, &assignment), request))
+}
+
+/// Fetches what the next plan gives this machine, from those that have it under the running one.
+pub fn fetch_ahead(context: &AgentContext, Ahead { tiles, listed, hub_degree, hubs }: &Ahead) -> Result<()> {
+    let assignment = context.assignment().context("it has no job yet")?;
+    if are_read_in_place(context, &assignment) {
+        return Ok(());
+    }
+    let (meta, listed) = (&assignment.subject.dataset, listed.on(Partition(0)));
+    anyhow::ensure!(
+        tiles.iter().all(|it| it.0 < meta.tiles()) && listed.iter().all(|&it| u64::from(it) < meta.vertices),
+        "the plan is for another dataset"
+    );
+    // The running plan has not counted them, so they take only what none of its slots could need.
+    let (count, mirrors) = (tiles.len() as u64, listed.len() as u64 + hubs);
+    let bytes = meta.copy_bytes(count, meta.edges / u64::from(meta.tiles()) * count, mirrors);
+    let planned = assignment.spec.needs.iter().map(|it| it.disk_bytes).max().unwrap_or(0);
+    let free = stratum_planner::free_disk_bytes(&context.store.0.root)?;
+    anyhow::ensure!(free >= planned + bytes, "its disk has no room for more tiles");
+    let mut shares = Shares { hub_degree: *hub_degree, hubs: *hubs, ..shares(&assignment) };
+    let run = lock(&context.heartbeat).run.clone();
+    let is_silent = |name: &str| {
+        run.as_ref().is_some_and(|it| {
+            it.without_successor.contains(&name.into()) && !it.leaving.contains_key(&name.into())
+        })
+    };
+    shares
+        .holders
+        .iter_mut()
+        .flatten()
+        .filter(|it| is_silent(it))
+        .for_each(|it| *it = context.name.to_string());
+    context.tile_cache.fetch_ahead(sources(context, &assignment), &shares, tiles, listed)
 }
 
 /// Makes sure of a spare copy of `partition`'s tiles.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use stratum_cluster::process::background;
-use stratum_cluster::slurm::{Start, ask, own_start};
+use stratum_cluster::slurm::{Start, ask, own_start, says_down};
 
 /// The hosts that a job cannot do without.
 #[derive(Clone, Copy)]
@@ -64,18 +64,17 @@ fn look(
     // This process may outlive its start. A later one has other hosts, and one that is ending has ever fewer.
     let Some(rest) = job.strip_prefix(&["RUNNING", restarts]) else { return Ok(Break(())) };
     let [batch_flag, batch_host, requeue, hosts] = *rest else { bail!("squeue has left a field out") };
-    // A job that was queued again before may go on listing a host that is down.
-    let is_down = |line: &str| line.trim_start().starts_with("State=DOWN");
     let needed = match needed {
         _ if batch_flag == "0" => return Ok(Continue(())),
         Needed::BatchHost(host) if host != batch_host => return Ok(Continue(())),
         Needed::BatchHost(hosts) | Needed::All(hosts) => hosts,
     };
     let left = slurm(&["scontrol", "show", "hostnames", hosts])?;
+    // A job that was queued again before may go on listing a host that is down.
     let is_lost = slurm(&["scontrol", "show", "hostnames", needed])?
         .lines()
         .any(|host| left.lines().all(|it| it != host))
-        || slurm(&["scontrol", "--all", "show", "node", needed])?.lines().any(is_down);
+        || slurm(&["scontrol", "--all", "show", "node", needed])?.lines().any(says_down);
     match (is_lost, requeue) {
         (false, _) => return Ok(Continue(())),
         (true, "0") => slurm(&["scancel", id])?,

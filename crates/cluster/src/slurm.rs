@@ -181,6 +181,11 @@ pub fn ask(command: &mut Command) -> Result<String> {
     Ok(Vec::from_iter(text.lines().filter(|it| !it.starts_with("CLUSTER: "))).join("\n").trim().to_owned())
 }
 
+/// Whether a line of `scontrol show node` says that the host is down.
+pub fn says_down(line: &str) -> bool {
+    line.trim_start().starts_with("State=DOWN")
+}
+
 /// The lowest switch or block above this host, in a job step on a cluster that has a topology.
 pub fn rack() -> Option<stratum_base::Rack> {
     let [address, pattern] = ["SLURM_TOPOLOGY_ADDR", "SLURM_TOPOLOGY_ADDR_PATTERN"].map(std::env::var);

@@ -53,6 +53,8 @@ pub struct Launch {
     pub scheduled: Option<Vec<Machine>>,
     /// Where the scheduler last said that agents listen.
     pub agents: BTreeMap<Machine, SocketAddr>,
+    /// The machines whose hosts the scheduler has found dead. The command takes out those that it hears again.
+    pub dead: BTreeSet<Machine>,
     /// A stall that is over, and in which the scheduler let no process run to log it.
     pub missed_stall: Option<Stall>,
 }
@@ -61,6 +63,7 @@ pub struct Launch {
 enum Report {
     Note(String),
     Agents(BTreeMap<Machine, SocketAddr>),
+    Dead(Machine),
     MissedStall(Stall),
     Failure(String),
 }
@@ -233,6 +236,7 @@ impl Launch {
             former_hosts: FormerHosts(None),
             scheduled: None,
             agents: BTreeMap::new(),
+            dead: BTreeSet::new(),
             missed_stall: None,
         };
         let needs_collector = is_lasting && !is_collector;
@@ -291,6 +295,7 @@ impl Launch {
             match report {
                 Report::Note(note) => notes.push(note),
                 Report::Agents(agents) => self.agents = agents,
+                Report::Dead(machine) => _ = self.dead.insert(machine),
                 Report::MissedStall(stall) => self.missed_stall = Some(stall),
                 Report::Failure(why) => bail!(why),
             }

@@ -25,6 +25,8 @@ use crate::{Absent, LaunchHandle, Report, Search, SearchRequest, Shutdown, Site}
 enum Line {
     /// Where the agents listen.
     Agents(BTreeMap<Machine, SocketAddr>),
+    /// Ray has found this machine's host dead.
+    Dead(Machine),
     /// A search is over.
     Absent(Absent),
     /// A machine of a new reservation cannot start an agent.
@@ -129,6 +131,7 @@ fn run_launcher(
                         handle.report(Report::Agents(addresses))
                     }
                     Ok(Line::Absent(absent)) => drop(searchers.pop_front().map(|reply| reply.send(absent))),
+                    Ok(Line::Dead(machine)) => handle.report(Report::Dead(machine)),
                     Ok(Line::Failure(why)) => handle.report(Report::Failure(why)),
                     Err(_) => handle.note(line),
                 },

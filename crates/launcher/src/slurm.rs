@@ -96,6 +96,9 @@ pub fn keep_agent(
     let mut ending: Option<Exit> = None;
     while handle.shutdown().is_none() {
         if running.is_none() && Instant::now() >= due {
+            if ending.is_some() && is_down(host) {
+                handle.report(Report::Dead(name.clone()));
+            }
             // Told only now, since at the end of a run every step ends.
             if let Some(exit) = ending.take().filter(|exit| exit.how != last_complaint) {
                 handle.note(format!("the step of machine {name} on {host} {}; trying again", exit.how));
@@ -127,6 +130,12 @@ pub fn keep_agent(
         }
     }
     Ok(())
+}
+
+/// Whether Slurm has given a host up.
+fn is_down(host: &str) -> bool {
+    let described = ask(Command::new("scontrol").args(["--all", "show", "node", host]));
+    described.is_ok_and(|it| it.lines().any(stratum_cluster::slurm::says_down))
 }
 
 /// Hosts may be lost together, as neighbours in a rack are. So this many look at every turn, each in its own part of the job.

@@ -402,7 +402,9 @@ fn only_the_tiles_that_must_move_do_when_a_machine_goes_and_another_comes() {
         ("stages = 1", HARDWARE, |_| ()),
         (ELEVEN, SLOW_LINKS, |_| ()),
         ("partitions = 11, stages = 1, relays = true", SLOW_LINKS, in_racks),
-        ("stages = 2, use_all_nodes = true", HARDWARE, |all| all.machines.iter_mut().for_each(|it| it.nodes = 2)),
+        ("stages = 2, use_all_nodes = true", HARDWARE, |all| {
+            all.machines.iter_mut().for_each(|it| it.nodes = 2)
+        }),
     ];
     for (pins, hardware, change) in cases {
         let mut run = Run::new(pins, hardware, change);

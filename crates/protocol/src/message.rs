@@ -224,6 +224,9 @@ pub struct Heartbeat {
     pub knows_latest: bool,
     /// Whether `saved` takes in the run's log, which has every epoch that was announced.
     pub knows_log: bool,
+    /// The machines that the scheduler has found dead, by the word of a command that is there.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dead: Vec<Machine>,
     /// What it has learnt from the job's backup.
     pub backup: crate::backup::BackupWord,
     /// The epoch up to which `recompute_every` needs nothing more, by a submitter's word or for want of room.
@@ -376,6 +379,12 @@ pub struct RunState {
     /// For machines that may soon give their slot up, the spare that gets ready to take it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub successors: BTreeMap<Machine, Machine>,
+    /// The others of those machines, for which there is no spare. A plan for the rest is made ready instead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub without_successor: Vec<Machine>,
+    /// The machines that keep freezing or dying, and so give way to spares.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreliable: Vec<Machine>,
     /// Set if this coordinator has gone back.
     pub rollback: Option<Rollback>,
     /// The latest epoch and the best, if the nodes redo them and the job would not save them.

@@ -339,12 +339,16 @@ impl Monitor {
                 let nodes = self.spec.nodes_on(&before.placement, gone).iter().copied();
                 let has_notice = self.detector.last_heartbeat(gone).is_some_and(|it| it.is_leaving)
                     || run.leaving.contains_key(gone);
-                let why = if has_notice { " has had notice, and" } else { "" };
+                let why = match has_notice {
+                    true => " has had notice, and",
+                    false if run.unreliable.contains(gone) => " keeps freezing or dying, and",
+                    false => "",
+                };
                 let stall = Stall::new(Cause::Machine, format!("machine {gone}{why} is replaced by {spare}"))
                     .naming(nodes)
-                    .blaming(has_notice.then_some(gone));
+                    .blaming((!why.is_empty()).then_some(gone));
                 let is_told = |last: &Report| !self.translate(stall.clone()).names_more_than(&last.stall);
-                if !self.last_report.as_ref().is_some_and(is_told) {
+                if run.unreliable.contains(gone) || !self.last_report.as_ref().is_some_and(is_told) {
                     self.failures.push(stall);
                 }
             }
@@ -684,6 +688,11 @@ impl Monitor {
     /// The machines that the coordinator would replace if it had a spare. It says so only while etcd answers it.
     pub fn overdue(&self) -> &[Machine] {
         self.run.as_ref().filter(|_| self.is_led(SILENCE)).map_or(&[], |run| &run.overdue)
+    }
+
+    /// See [`RunState::without_successor`].
+    pub fn without_successor(&self) -> &[Machine] {
+        self.run.as_ref().filter(|_| self.is_led(SILENCE)).map_or(&[], |run| &run.without_successor)
     }
 
     /// Whether a machine that was heard `within` so long hears both etcd and the coordinator. Nothing is then saved beyond a cut.

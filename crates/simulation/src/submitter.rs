@@ -21,12 +21,21 @@ pub struct Submitter {
     held: Vec<AssignmentId>,
     /// Whether the pass that it follows is done.
     has_result: bool,
+    /// The machines that its scheduler calls dead.
+    dead: Vec<Machine>,
 }
 
 impl Submitter {
     pub fn new(first: &RunSpec, hosts: usize) -> Self {
         let issued = [(first.id, (first.clone(), None))].into();
-        Self { is_up: true, knows_latest: true, issued, held: vec![first.id; hosts], has_result: false }
+        Self {
+            is_up: true,
+            knows_latest: true,
+            issued,
+            held: vec![first.id; hosts],
+            has_result: false,
+            dead: Vec::new(),
+        }
     }
 
     /// The assignment that a host follows.
@@ -74,6 +83,11 @@ impl World {
         self.monitor.trust_log();
         (self.submitter.is_up, self.submitter.knows_latest) = (true, false);
         self.checker.note_return(self.now);
+    }
+
+    /// The scheduler tells `stratum train` that a host is dead, which need not be true.
+    pub fn call_dead(&mut self, host: usize) {
+        self.submitter.dead.push(self.hosts[host].name.clone());
     }
 
     /// Moves the run to a plan for these hosts.
@@ -164,6 +178,11 @@ impl World {
         self.monitor.overdue().iter().map(Machine::to_string).collect()
     }
 
+    /// The machines that it should have a plan ready to do without.
+    pub fn without_successor(&self) -> Vec<String> {
+        self.monitor.without_successor().iter().map(Machine::to_string).collect()
+    }
+
     /// The machines that have slots in etcd's generation.
     pub fn placed(&self) -> Vec<usize> {
         self.etcd.data.generation.iter().flat_map(|it| &it.placement).map(|it| self.index_of(it)).collect()
@@ -250,6 +269,7 @@ impl World {
             let time = up.clock.read(self.now);
             if issued >= Some(own) {
                 up.agent.on_issuer(time);
+                up.agent.on_dead(&submitter.dead);
             }
             let standing = submitter.resumes(own).filter(|_| up.agent.has_lost_issuer(time));
             let resized = up.agent.resized(time, self.rng.clone().u64(..)).map(|(spec, _)| {

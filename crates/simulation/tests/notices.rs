@@ -243,3 +243,34 @@ fn a_leaver_waits_for_the_only_possible_third_holder_whose_disk_hangs_for_a_whil
     world.run_until_gone(&[2]).unwrap();
     assert_eq!(world.holders_of_rarest(2, &[0, 1, 3]), 3, "it has taken the third holder");
 }
+
+#[test]
+fn with_no_spare_the_run_hears_of_a_notice_in_time_to_move_between_two_epochs() -> Outcome {
+    for host in [0, 3] {
+        let lost = cost(0, 0.5, |world| {
+            world.give_notice(host);
+            world.run(LATE)?;
+            assert_eq!((world.without_successor(), world.overdue()), (vec![format!("m{host}")], vec![]));
+            world.run_to_epoch(world.saved() + 1)?;
+            world.change_plan(&Vec::from_iter((0..4).filter(|&it| it != host)));
+            world.run_until_gone(&[host])?;
+            world.run_until_repaired()
+        })?;
+        assert!(lost < 0.2, "the notice of m{host} cost {lost} epochs");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_silent_machine_is_named_for_planning_long_before_it_is_overdue_unless_a_spare_gets_ready() -> Outcome {
+    for (spares, named) in [(0, vec!["m2"]), (1, vec![])] {
+        let mut world = training(Setup { machines: 4, spares, ..Setup::default() })?;
+        world.strike(Fault::Freeze(2));
+        world.run(3 * LATE)?;
+        assert!(world.without_successor() == named && world.overdue().is_empty());
+        world.heal(Fault::Freeze(2));
+        world.run(LATE)?;
+        assert!(world.without_successor().is_empty() && world.starts() == 1);
+    }
+    Ok(())
+}

@@ -119,6 +119,23 @@ fn a_plan_for_one_machine_outlives_a_blackout_and_a_spare() -> Outcome {
 }
 
 #[test]
+fn a_machine_that_its_scheduler_calls_dead_is_not_waited_for_once_it_is_silent() -> Outcome {
+    for spares in [0, 1] {
+        let mut world = World::new(Setup { machines: 4, spares, epoch: seconds(100.0), ..Setup::default() });
+        world.run_to_epoch(1)?;
+        world.call_dead(3);
+        world.run(seconds(10.0))?;
+        world.strike(PowerLoss(2));
+        world.run(seconds(30.0))?;
+        assert!(world.placed() == [0, 1, 2, 3] && world.overdue().is_empty());
+        world.call_dead(2);
+        world.run(seconds(2.0))?;
+        assert_eq!((world.placed()[2], world.overdue().len()), [(2, 1), (4, 0)][spares]);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_redo_outlives_the_loss_of_one_machine_after_another() -> Outcome {
     let mut world = training(Setup { machines: 5, spares: 2, ..Setup::default() })?;
     world.run_to_epoch(150)?;

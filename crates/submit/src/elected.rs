@@ -17,7 +17,7 @@ use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::net::{Client, Directory, Interface, Query, Server, Usage};
 use stratum_cluster::process::{background, exit_on_panic, gather};
 use stratum_graph::Dataset;
-use stratum_protocol::{Heartbeat, Machine, Phase, RunState};
+use stratum_protocol::{Epoch, Heartbeat, Machine, Phase, RunState};
 use stratum_supply::Need;
 use stratum_wire::{Credentials, Listener};
 
@@ -112,7 +112,7 @@ impl Polled {
             if std::mem::replace(&mut was_training, is_training) != is_training {
                 replanner.on_stall();
                 if is_training.is_some() && std::mem::replace(&mut has_trained, true) {
-                    replanner.on_resumed(&self);
+                    replanner.on_resumed();
                 }
             }
             let latest = self.run().and_then(|run| run.saved).max(saved);
@@ -197,6 +197,14 @@ impl Watched for Polled {
 
     fn overdue(&self) -> &[Machine] {
         self.run().map_or(&[], |run| &run.overdue)
+    }
+
+    fn without_successor(&self) -> &[Machine] {
+        self.run().map_or(&[], |run| &run.without_successor)
+    }
+
+    fn saved(&self) -> Epoch {
+        self.run().and_then(|run| run.saved).unwrap_or(0)
     }
 
     fn patience(&self) -> Duration {

@@ -286,7 +286,7 @@ impl Session<'_> {
     /// Whether the job's machines are all heard, or the `fewest` of them are and the rest have been waited for.
     fn have_come(&self, job: &Job, fewest: usize) -> bool {
         let grace = job.cluster.replace_after_seconds.map_or(REPLACE_AFTER, Duration::from_secs).max(SILENCE);
-        let is_waited_out = self.clock.now().saturating_sub(self.last_arrival) >= grace;
+        let is_waited_out = self.since_last_arrival() >= grace;
         self.statuses.len() >= if is_waited_out { fewest } else { job.cluster.machine_count() }
     }
 
@@ -331,7 +331,8 @@ impl Session<'_> {
             }
             let resources = Resources { needs_third_holders: subject.needs_third_holders, ..resources };
             let only = format!("only {present} of the job's {count} machines have joined");
-            if let Some(planned) = stratum_planner::plan_for_fewer(job, &subject.model, dataset, &resources)? {
+            if let Some(planned) = stratum_planner::plan_for_fewer(job, &subject.model, dataset, &resources)?
+            {
                 self.user.note(format!("{only}, so it starts on those, and takes the rest when they come"));
                 return Ok((Assignment::new(subject.clone(), &planned, resources, goal), planned.prediction));
             }

@@ -2,6 +2,9 @@
 //!
 //! Planning takes minutes on a large graph, so it has a thread of its own, and the run goes on meanwhile.
 
+mod ahead;
+mod survivors;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -9,7 +12,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use stratum_base::timeouts::{SHRINK_PATIENCE, SILENCE};
+use stratum_base::timeouts::SHRINK_PATIENCE;
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::{Client, Usage};
 use stratum_job::{Job, PlanSpec};
@@ -19,13 +22,11 @@ use stratum_protocol::monitor::Event;
 use stratum_protocol::stragglers::{Stragglers, Timing};
 use stratum_protocol::{Epoch, Machine};
 
+use self::survivors::Survivors;
 use crate::counting::ClusterGraph;
 use crate::newcomers::Newcomers;
 use crate::scout::{LinkPaces, Scout};
 use crate::watched::Watched;
-
-/// How soon a search for the survivors' plan is repeated, if it found none and they are still the same.
-const SEARCH_AGAIN: Duration = Duration::from_secs(20);
 
 /// No move repays with less than this left of a run.
 const LEAST_SECONDS_LEFT: f64 = 5.0;
@@ -59,13 +60,15 @@ pub struct Replanned {
     replaces: Option<(Former, f64)>,
 }
 
+type Search = JoinHandle<Result<Option<Replanned>>>;
+
 /// A search for another plan.
 #[derive(Default)]
 enum Review {
     #[default]
     None,
     /// Its rival is tried on the windows of epochs that it is sent, until there is no sender.
-    UnderWay(JoinHandle<Result<Option<Replanned>>>, Option<Sender<Measured>>),
+    UnderWay(Search, Option<Sender<Measured>>),
     Found(Box<Replanned>),
 }
 
@@ -75,8 +78,6 @@ enum Watch {
     /// It starts or is stalled.
     #[default]
     Waiting,
-    /// It has needed these machines since then, and has no spare.
-    Short(Vec<Machine>, Instant),
     Training(Training),
 }
 
@@ -100,8 +101,9 @@ pub struct Replanner {
     pub stragglers: Stragglers,
     /// What the reviews' probes of the links have found.
     probes: (Sender<LinkPaces>, Receiver<LinkPaces>),
-    /// When a plan was last looked for, and for which machines.
-    search: (Option<Instant>, Vec<Machine>),
+    survivors: Survivors,
+    /// The machines for which a plan was last looked for.
+    searched: Vec<Machine>,
     /// Why the last review failed, if it did.
     last_complaint: String,
     /// What the running plan replaced, and promised.
@@ -113,7 +115,7 @@ pub struct Replanner {
 impl Replanner {
     pub fn new(dataset: Arc<ClusterGraph>, client: Arc<Client>) -> Self {
         let (reviews, review, watch, resumed, newcomers, replaced, broken_promise) = Default::default();
-        let (search, last_complaint) = Default::default();
+        let (survivors, searched, last_complaint) = Default::default();
         Self {
             dataset,
             client,
@@ -124,7 +126,8 @@ impl Replanner {
             newcomers,
             stragglers: Stragglers::default(),
             probes: mpsc::channel(),
-            search,
+            survivors,
+            searched,
             last_complaint,
             replaced,
             broken_promise,
@@ -136,11 +139,11 @@ impl Replanner {
         self.reviews = Reviews::taking_over(assignment.spec.planned_epoch_seconds);
     }
 
-    pub fn hear(&mut self, event: &Event, run: &dyn Watched) {
+    pub fn hear(&mut self, event: &Event) {
         match event {
             Event::Saved(record) => self.on_saved(record.epoch),
             Event::Stalled(_) => self.on_stall(),
-            Event::Resumed(_) => self.on_resumed(run),
+            Event::Resumed(_) => self.on_resumed(),
             _ => {}
         }
     }
@@ -159,12 +162,9 @@ impl Replanner {
         }
     }
 
-    pub fn on_resumed(&mut self, run: &dyn Watched) {
+    pub fn on_resumed(&mut self) {
         self.resumed = Some(Instant::now());
-        // Nodes that keep failing resume each time, so that alone does not make a run whole.
-        if !matches!(self.watch, Watch::Short(..)) || run.overdue().is_empty() {
-            self.turn_to(Watch::Waiting);
-        }
+        self.turn_to(Watch::Waiting);
     }
 
     /// Much may have happened that it was not told of.
@@ -181,38 +181,11 @@ impl Replanner {
 
     /// The assignment to issue now, if any.
     pub fn poll(&mut self, run: &dyn Watched) -> Option<Replanned> {
-        self.review = match std::mem::take(&mut self.review) {
-            Review::UnderWay(thread, _) if thread.is_finished() => {
-                let outcome = thread.join().expect("a panic ends the process");
-                let complaint =
-                    outcome.as_ref().err().map(|error| format!("the run keeps its plan: {error:#}"));
-                if std::mem::replace(&mut self.last_complaint, complaint.clone().unwrap_or_default())
-                    != self.last_complaint
-                {
-                    complaint.into_iter().for_each(|complaint| run.complain(complaint));
-                }
-                outcome.ok().flatten().map_or(Review::None, |found| Review::Found(found.into()))
-            }
-            review => review,
-        };
         self.probes.1.try_iter().for_each(|paces| self.stragglers.on_probe(paces));
-        self.look(run);
-        let Review::Found(found) = &self.review else { return None };
+        self.newcomers.hear(&run.heard(), Instant::now());
+        let found =
+            if self.survivors.are_needed(run) { self.poll_survivors(run) } else { self.poll_review(run) }?;
         let patience = run.patience() * SHRINK_PATIENCE;
-        let is_time = match &self.watch {
-            // The epoch under way is given up only while it has cost less than finishing it would.
-            Watch::Training(training) => training.saved.1.elapsed() < found.gain,
-            // The work in hand has had its chance. A machine that came now would only save the move back.
-            Watch::Short(_, since) => {
-                since.elapsed() >= patience.min(found.cost.max(SILENCE)) && !run.overdue().is_empty()
-            }
-            Watch::Waiting => false,
-        };
-        let Review::Found(found) = std::mem::take(is_time.then_some(&mut self.review)?) else { return None };
-        if let Watch::Short(lost, since) = std::mem::take(&mut self.watch) {
-            lost.into_iter()
-                .for_each(|it| self.newcomers.give_up(it, patience.max(since.elapsed()), Instant::now()));
-        }
         if let Some((former, _)) = &found.replaces {
             let is_dropped =
                 |name: &&String| found.assignment.resources.machines.iter().all(|it| it.name != **name);
@@ -224,6 +197,40 @@ impl Replanner {
         self.replaced.clone_from(&found.replaces);
         self.reviews.moved(self.replaced.as_ref().map(|(former, _)| former.seconds));
         Some(*found)
+    }
+
+    fn poll_review(&mut self, run: &dyn Watched) -> Option<Box<Replanned>> {
+        self.review = match std::mem::take(&mut self.review) {
+            Review::UnderWay(thread, _) if thread.is_finished() => {
+                let outcome = thread.join().expect("a panic ends the process");
+                self.complain_of(outcome.as_ref().err(), run);
+                outcome.ok().flatten().map_or(Review::None, |found| Review::Found(found.into()))
+            }
+            review => review,
+        };
+        // Another plan would count on the leaver, and might take its successor from it.
+        if run.placement().iter().any(|it| run.heartbeat_of(it).is_some_and(|it| it.is_leaving)) {
+            self.drop_review();
+            return None;
+        }
+        self.look(run);
+        let (Review::Found(found), Watch::Training(training)) = (&self.review, &self.watch) else {
+            return None;
+        };
+        // The epoch under way is given up only while it has cost less than finishing it would.
+        let is_time = training.saved.1.elapsed() < found.gain;
+        let Review::Found(found) = std::mem::take(is_time.then_some(&mut self.review)?) else { return None };
+        Some(found)
+    }
+
+    /// Tells why a search has failed, unless the last failed likewise.
+    fn complain_of(&mut self, error: Option<&anyhow::Error>, run: &dyn Watched) {
+        let complaint = error.map(|error| format!("the run keeps its plan: {error:#}"));
+        if std::mem::replace(&mut self.last_complaint, complaint.clone().unwrap_or_default())
+            != self.last_complaint
+        {
+            complaint.into_iter().for_each(|complaint| run.complain(complaint));
+        }
     }
 
     /// A stall may end on other machines, so no review outlasts the state that it was begun in.
@@ -243,8 +250,8 @@ impl Replanner {
     /// The machines that can be heard and planned for.
     fn usable(&self, run: &dyn Watched) -> Vec<Machine> {
         let placement = run.placement();
-        let is_usable = |name: &&Machine| match &self.watch {
-            Watch::Short(lost, _) if lost.contains(name) => false,
+        let is_usable = |name: &&Machine| match name {
+            _ if self.survivors.exclude(name) => false,
             _ if placement.contains(name) => true,
             _ => {
                 self.newcomers.is_usable(name, Instant::now())
@@ -254,10 +261,8 @@ impl Replanner {
         run.heard().into_iter().filter(is_usable).cloned().collect()
     }
 
-    /// Begins a review if one is due. That for the survivors is begun at once, to be ready when patience ends.
+    /// Begins a review if one is due.
     fn look(&mut self, run: &dyn Watched) {
-        let overdue = run.overdue();
-        self.newcomers.hear(&run.heard(), Instant::now());
         match &mut self.watch {
             Watch::Training(training) => {
                 let window = training.measure(run, self.resumed).and_then(|it| self.reviews.observe(it));
@@ -267,7 +272,7 @@ impl Replanner {
                     .iter()
                     .for_each(|it| self.stragglers.observe(it.seconds, &timings(&run.as_placed(), it)));
                 let could_grow = self.could_grow(run);
-                let has_others = could_grow && self.usable(run) != self.search.1;
+                let has_others = could_grow && self.usable(run) != self.searched;
                 match &mut self.review {
                     Review::None => {
                         let due = self
@@ -296,23 +301,7 @@ impl Replanner {
                     }
                 }
             }
-            Watch::Short(lost, _) if lost == overdue => {
-                let (usable, now) = (self.usable(run), Instant::now());
-                // A search may fail for a reason that passes, and what it finds is only for the machines that were there.
-                let is_due = match (&self.review, &self.search) {
-                    (_, (_, searched)) if *searched != usable => !matches!(self.review, Review::UnderWay(..)),
-                    (Review::None, (began, _)) => began.is_none_or(|began| now >= began + SEARCH_AGAIN),
-                    _ => false,
-                };
-                if is_due {
-                    self.begin(run, None, 0);
-                }
-            }
-            _ if overdue.is_empty() => {}
-            _ => {
-                self.turn_to(Watch::Short(overdue.to_vec(), Instant::now()));
-                self.begin(run, None, 0);
-            }
+            Watch::Waiting => {}
         }
     }
 
@@ -334,7 +323,17 @@ impl Replanner {
     }
 
     fn begin(&mut self, run: &dyn Watched, due: Option<Due>, epochs_left: u64) {
-        self.search = (Some(Instant::now()), self.usable(run));
+        let (thread, windows) = self.search(run, due, epochs_left);
+        self.review = Review::UnderWay(thread, Some(windows));
+    }
+
+    fn search(
+        &mut self,
+        run: &dyn Watched,
+        due: Option<Due>,
+        epochs_left: u64,
+    ) -> (Search, Sender<Measured>) {
+        self.searched = self.usable(run);
         let probes_links = due.as_ref().is_some_and(|due| due.probes_links);
         let findings = match due {
             Some(Due { measured, link_bound, has_failed, forgives, patience, .. }) => {
@@ -378,9 +377,9 @@ impl Replanner {
                     ..pins.clone()
                 })?;
             }
-            Ok(best.filter(is_allowed))
+            Ok(best.filter(is_allowed).inspect(|found| ahead::fetch(&scout, found)))
         });
-        self.review = Review::UnderWay(thread, Some(sender));
+        (thread, sender)
     }
 }
 

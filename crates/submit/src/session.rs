@@ -100,7 +100,7 @@ pub struct Session<'a> {
     pub statuses: BTreeMap<Machine, Status>,
     heard: BTreeMap<Machine, Time>,
     /// When a machine last joined, or came back.
-    pub last_arrival: Time,
+    last_arrival: Time,
     pub clock: Clock,
     /// The run's log, while the command trains.
     pub log: Option<Log>,
@@ -608,6 +608,11 @@ impl<'a> Session<'a> {
         news
     }
 
+    /// How long no machine has joined or come back.
+    pub fn since_last_arrival(&self) -> Duration {
+        self.looked_at.saturating_sub(self.last_arrival)
+    }
+
     fn is_in_touch(&self, now: Time, machine: &Machine) -> bool {
         self.heard.get(machine).is_some_and(|heard| now < *heard + OUT_OF_TOUCH)
     }
@@ -770,6 +775,7 @@ impl<'a> Session<'a> {
             inheritance: None,
             is_unheard: false,
             trains_since: (has_log && !self.is_collector).then_some(self.contact.started),
+            dead: self.launch.iter().flat_map(|it| it.dead.iter().cloned()).collect(),
         };
         let (placement, has_etcd) =
             (self.placement(), self.renewed.1.is_some_and(|renewed| now < renewed + LATE));
@@ -826,6 +832,7 @@ impl<'a> Session<'a> {
         if self.heard.insert(from.name.clone(), now).is_none() {
             self.last_arrival = now;
         }
+        self.launch.iter_mut().for_each(|launch| _ = launch.dead.remove(&from.name));
         self.statuses.insert(from.name.clone(), status);
     }
 

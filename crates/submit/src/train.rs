@@ -502,7 +502,7 @@ impl Run<'_> {
         let mut usage_due = Time::ZERO;
         while !self.session.user.has_interrupted() {
             self.session.checked = self.checks.settled();
-            self.session.pump()?.iter().for_each(|event| self.replanner.hear(event, &self.session));
+            self.session.pump()?.iter().for_each(|event| self.replanner.hear(event));
             let has_finished = matches!(self.session.ending, Some(Event::Finished(_)));
             let Told { epoch, stalled, .. } = self.session.told();
             self.session.poll_backup(epoch);

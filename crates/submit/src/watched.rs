@@ -8,7 +8,7 @@ use stratum_base::Room;
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::Usage;
 use stratum_protocol::monitor::Monitor;
-use stratum_protocol::{Heartbeat, Machine};
+use stratum_protocol::{Epoch, Heartbeat, Machine};
 
 use crate::session::Session;
 
@@ -21,6 +21,12 @@ pub trait Watched {
 
     /// Those that are due to be replaced, while there is no spare.
     fn overdue(&self) -> &[Machine];
+
+    /// Those that are silent, have a failing disk or have had notice, while there is no spare.
+    fn without_successor(&self) -> &[Machine];
+
+    /// The latest saved epoch.
+    fn saved(&self) -> Epoch;
 
     /// How long a stall is waited out.
     fn patience(&self) -> Duration;
@@ -65,6 +71,14 @@ impl Watched for Session<'_> {
 
     fn overdue(&self) -> &[Machine] {
         self.monitor.as_ref().map_or(&[], Monitor::overdue)
+    }
+
+    fn without_successor(&self) -> &[Machine] {
+        self.monitor.as_ref().map_or(&[], Monitor::without_successor)
+    }
+
+    fn saved(&self) -> Epoch {
+        self.told().epoch
     }
 
     fn patience(&self) -> Duration {

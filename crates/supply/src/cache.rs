@@ -82,12 +82,37 @@ impl TileCache {
         if filled.get(&partition).is_some_and(|check| check.key == key && check.time > asked) {
             return Ok(&self.folder);
         }
-        let (fetcher, tiles) = (Fetcher::new(sources), &key.0);
+        let mirrors = self.fetch_with_mirrors(sources, shares, &key.0, &key.2)?;
+        filled.insert(partition, Check { key, mirrors, time: Instant::now() });
+        Ok(&self.folder)
+    }
+
+    /// Fetches what the next plan will need. It stays until [`Self::keep_only`].
+    pub fn fetch_ahead(
+        &self,
+        sources: Sources,
+        shares: &Shares,
+        tiles: &[TileId],
+        listed: &[u32],
+    ) -> Result<()> {
+        let _filled = lock(&self.filled);
+        self.fetch_with_mirrors(sources, shares, tiles, listed).map(drop)
+    }
+
+    /// Returns the mirrors: the hubs next to the `tiles`, and those that are `listed`.
+    fn fetch_with_mirrors(
+        &self,
+        sources: Sources,
+        shares: &Shares,
+        tiles: &[TileId],
+        listed: &[u32],
+    ) -> Result<Vec<u32>> {
+        let fetcher = Fetcher::new(sources);
         let copy = self.reopen(&fetcher)?;
         let meta = copy.dataset().meta();
         self.fetch_tiles(&copy, &fetcher, shares, tiles)?;
         self.fetch(&copy, &fetcher, &[(&shares.holders[0][0], Part::ranking(meta, shares.hubs).collect())])?;
-        let mirrors = [&copy.hubs_next_to(tiles, shares.hub_degree)?[..], &key.2].concat();
+        let mirrors = [&copy.hubs_next_to(tiles, shares.hub_degree)?, listed].concat();
         copy.add_mirrors(&mirrors)?;
         let copy = self.reopen(&fetcher)?;
         self.fetch_all(
@@ -96,8 +121,7 @@ impl TileCache {
             shares,
             mirrors.iter().flat_map(|&hub| Part::vertex(hub).map(move |part| (meta.tile_of(hub), part))),
         )?;
-        filled.insert(partition, Check { key, mirrors, time: Instant::now() });
-        Ok(&self.folder)
+        Ok(mirrors)
     }
 
     /// For nodes that read the source's folder in place: a stamp at which it is what its fingerprint says, for

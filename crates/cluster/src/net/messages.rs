@@ -56,6 +56,9 @@ pub struct Follow {
     pub is_unheard: bool,
     /// When it [started](super::Contact::started), if it is a `stratum train` that follows the run.
     pub trains_since: Option<u64>,
+    /// See [`Heartbeat::dead`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dead: Vec<stratum_protocol::Machine>,
 }
 
 /// A machine, as the submitter sees it.

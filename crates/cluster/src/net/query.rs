@@ -20,6 +20,9 @@ use super::turns::{Turn, Turns};
 
 const CHUNK_BYTES: usize = 256 << 10;
 
+/// A query may list a partition's tiles and mirrors.
+const MOST_QUERY_BYTES: usize = 4 << 20;
+
 /// Tags of the frames of an answer. `WORKING` keeps a slow disk from passing for a dead machine.
 const DATA: u64 = 0;
 const END: u64 = 1;
@@ -65,6 +68,8 @@ pub enum Query {
     Count(CountTask),
     /// The [`Partitioning`](stratum_planner::Partitioning) that the submitter is having counted under this number.
     Partitioning(usize),
+    /// Nothing, once the machine has fetched what its next plan gives it.
+    FetchAhead(Ahead),
     /// A node's predictions. Nodes that compute none answer with no bytes.
     Predictions(NodeId),
     /// The same, so many numbers a row, to be written as a part.
@@ -95,6 +100,19 @@ pub enum ShardFile {
     Stored(stratum_protocol::Epoch, usize),
     /// The one that a node has left in its outbox.
     Fresh(stratum_protocol::GenerationId, stratum_protocol::Epoch, NodeId),
+}
+
+/// What a machine is to hold under a plan that has yet to be issued, and does not under the running one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ahead {
+    /// Whole tiles.
+    pub tiles: Vec<stratum_base::TileId>,
+    /// One list of mirrors.
+    pub listed: stratum_plan::ListedMirrors,
+    /// The plan's [`hub_degree`](stratum_plan::Plan::hub_degree).
+    pub hub_degree: u64,
+    /// How many vertices are above that.
+    pub hubs: u64,
 }
 
 /// One machine's share of counting a plan's edges.
@@ -140,7 +158,7 @@ pub(super) fn serve(
 ) -> io::Result<()> {
     link.set_timeout(2 * IDLE_CONNECTION);
     loop {
-        let query = serde_json::from_slice(&link.recv(CHUNK_BYTES)?.1)?;
+        let query = serde_json::from_slice(&link.recv(MOST_QUERY_BYTES)?.1)?;
         let turn = turns.take(&query, || link.send(WORKING, &[]))?;
         // An asker that is frozen or cut off keeps its turn only for as long as nobody else needs it.
         let gives_up = |blocked| blocked >= LATE && turn.as_ref().is_some_and(Turn::is_wanted);

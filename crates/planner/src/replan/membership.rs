@@ -56,7 +56,8 @@ pub(super) fn best_plan(search: Search, running: Running, present_seconds: f64) 
     }
     let fresh = || nearest_to_pins(search)?.map(|it| reseated(&search, running, it)).transpose();
     let (rows, mut amended) = (rows(running, offered, grows), None::<Candidate>);
-    for &new_share in &NEW_SHARES[..if rows.iter().any(|it| it.was.is_none()) { NEW_SHARES.len() } else { 1 }] {
+    for &new_share in &NEW_SHARES[..if rows.iter().any(|it| it.was.is_none()) { NEW_SHARES.len() } else { 1 }]
+    {
         match amend(&search, plan, &rows, new_share)? {
             Some(next) if amended.as_ref().is_some_and(|best| best.score <= next.score) => break,
             next => amended = next.or(amended),
@@ -76,7 +77,8 @@ pub(super) fn best_plan(search: Search, running: Running, present_seconds: f64) 
     }
     let broken = |it: &Planned| broken_pins(&job.plan, &it.plan, offered);
     // Machines that are added must not slow the run down, if that can be helped.
-    let tolerated = if grows && seconds > UNNOTICED * present_seconds { 1.0 } else { TOLERATED[usize::from(grows)] };
+    let tolerated =
+        if grows && seconds > UNNOTICED * present_seconds { 1.0 } else { TOLERATED[usize::from(grows)] };
     let is_better =
         |it: &Planned| (broken(it), tolerated * it.prediction.epoch_seconds) < (broken(&amended), seconds);
     Ok(fresh()?.filter(is_better).or(Some(amended)))
@@ -111,11 +113,20 @@ fn reseated(search: &Search, Running { plan, resources, .. }: Running, fresh: Pl
 
 /// Where each of some `machines` is among those `offered`.
 fn positions(machines: &Resources, offered: &Resources) -> Vec<Option<usize>> {
-    machines.machines.iter().map(|it| offered.machines.iter().position(|other| other.name == it.name)).collect()
+    machines
+        .machines
+        .iter()
+        .map(|it| offered.machines.iter().position(|other| other.name == it.name))
+        .collect()
 }
 
 /// The amendment with these `rows`, if it fits. A new one has `new_share` of the usual size.
-fn amend<'a>(search: &Search<'a>, plan: &Plan, rows: &[Row], new_share: f64) -> Result<Option<Candidate<'a>>> {
+fn amend<'a>(
+    search: &Search<'a>,
+    plan: &Plan,
+    rows: &[Row],
+    new_share: f64,
+) -> Result<Option<Candidate<'a>>> {
     let Search { graph, resources: offered, .. } = *search;
     let tiles = &graph.survey().expect("a run has data").tiles;
     if rows.iter().all(|it| it.was.is_none()) || rows.len() > tiles.groups.loads.len() {

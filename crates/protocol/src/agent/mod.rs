@@ -94,6 +94,8 @@ pub struct Agent {
     knows_latest: bool,
     /// When a submitter that keeps the run's log last wrote.
     log_heard: Option<Time>,
+    /// See [`Heartbeat::dead`].
+    dead: Vec<Machine>,
     backup: BackupWord,
     checked: Epoch,
     location: Option<Location>,
@@ -149,6 +151,7 @@ impl Agent {
             saved: None,
             knows_latest: false,
             log_heard: None,
+            dead: Vec::new(),
             backup: BackupWord::default(),
             checked: 0,
             location: None,
@@ -233,6 +236,11 @@ impl Agent {
     /// The command that issued the assignment is still there.
     pub fn on_issuer(&mut self, now: Time) {
         self.issuer_heard = now;
+    }
+
+    /// It says that the scheduler has found these machines dead.
+    pub fn on_dead(&mut self, machines: &[Machine]) {
+        self.dead = machines.to_vec();
     }
 
     /// Whether an errand is to be given up, as nobody waits for it any more.
@@ -738,6 +746,7 @@ impl Agent {
             saved: self.saved,
             knows_latest: self.knows_latest,
             knows_log: self.knows_log(now),
+            dead: if now < self.issuer_heard + LATE { self.dead.clone() } else { Vec::new() },
             backup: self.backup,
             checked: self.checked,
             location: self.location,

@@ -272,7 +272,9 @@ impl Coordinator {
             stalls.into_iter().partition(|stall| stall.cause == Cause::Network);
         self.note_lasting_cut(patience);
         // One that was only restarted is back by now.
-        let is_gone = |it: &&Machine| self.has_left(it) && self.detector.unheard_for(it) >= SILENCE;
+        let is_gone = |it: &&Machine| {
+            self.is_dead(it) || (self.has_left(it) && self.detector.unheard_for(it) >= SILENCE)
+        };
         let gone = self
             .run
             .placement

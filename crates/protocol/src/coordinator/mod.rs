@@ -18,6 +18,7 @@ mod resizing;
 mod roll_call;
 mod spares;
 mod spread;
+mod unreliable;
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
@@ -32,6 +33,7 @@ use self::domains::Domains;
 use self::generation::Setbacks;
 use self::replication::Rounds;
 use self::roll_call::RollCall;
+use self::unreliable::Debts;
 use crate::{
     AssignmentId, Cause, CommitLog, Directive, Epoch, FailureDetector, GenerationId, Goal, Heartbeat,
     Incarnation, Layout, Machine, NodesState, Phase, Record, RunSpec, RunState, Stall, Tasks, Time,
@@ -179,9 +181,10 @@ pub struct Coordinator {
     passed_over: BTreeMap<Machine, Time>,
     /// The machines that have told an earlier coordinator of their notice.
     noticed: BTreeSet<Machine>,
-    /// The latest saved epoch when the successors of all machines that must move had become ready.
-    ready_after: Option<Epoch>,
+    /// The latest saved epoch when the successors of all leavers had become ready, and when one of an unreliable machine had.
+    ready_after: [Option<Epoch>; 2],
     setbacks: Setbacks,
+    debts: Debts,
     tasks: BTreeMap<Machine, Tasks>,
     /// The state as it is being worked out, and as it was last told.
     run: RunState,
@@ -230,8 +233,9 @@ impl Coordinator {
             unplaced: Vec::new(),
             passed_over: BTreeMap::new(),
             noticed: BTreeSet::new(),
-            ready_after: None,
+            ready_after: [None; 2],
             setbacks: Setbacks::default(),
+            debts: Debts::new(now),
             tasks: BTreeMap::new(),
         }
     }
@@ -287,6 +291,7 @@ impl Coordinator {
         self.commit_log.extend(records);
         if self.commit_log.next_epoch() > before {
             self.setbacks.clear(self.run.generation);
+            self.debts.note_commit(now);
         }
     }
 
@@ -323,6 +328,7 @@ impl Coordinator {
                 self.tasks.clear();
                 self.unplaced = self.find_unplaced();
                 self.note_notices();
+                self.note_debts();
                 self.run.departed =
                     self.departed().iter().filter(|it| self.detector.get(it).is_none()).cloned().collect();
                 self.pass_over_spares();

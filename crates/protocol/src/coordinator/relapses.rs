@@ -81,6 +81,7 @@ impl Coordinator {
         let Relapses { losses, kills } = &mut self.setbacks.relapses;
         *losses = Some((Series::extended(losses.as_ref().map(|it| it.0), now), stall));
         if is_kill {
+            self.debts.note_death(machine);
             kills.insert(machine.clone(), Series::extended(kills.get(machine).copied(), now));
         }
     }

@@ -1,6 +1,6 @@
 //! Which spare takes which slot, and how it is made ready before it does.
 //!
-//! A machine that is silent or has had notice is given a *successor* at once. That spare fetches the slot's tiles and
+//! A machine that is silent, has had notice or is [unreliable](super::unreliable) is given a *successor* at once. That spare fetches the slot's tiles and
 //! loads its nodes while the run waits or trains on, so that to replace the machine takes only a new generation.
 
 use std::collections::BTreeMap;
@@ -22,28 +22,42 @@ impl Coordinator {
         let is_at_work = matches!(self.spec.goal, Goal::Train(_))
             && matches!(self.run.phase, Phase::Waiting | Phase::Preparing { .. } | Phase::Running { .. });
         let is_doubtful = |machine: &&Machine| {
-            self.must_move(machine)
+            self.is_leaving(machine)
                 || self.has_left(machine)
                 || self.detector.unheard_for(machine) >= SILENCE
                 || self.detector.get(machine).is_some_and(|it| !it.has_sound_disk())
         };
-        let doubtful =
-            Vec::from_iter(self.run.placement.iter().filter(|_| is_at_work).filter(is_doubtful).cloned());
+        let placed = || self.run.placement.iter().filter(|_| is_at_work);
+        let doubtful = Vec::from_iter(placed().filter(is_doubtful).cloned());
+        // One that works between its faults has a spare only if no other needs that, and if it is the better machine.
+        let unreliable =
+            Vec::from_iter(placed().filter(|it| self.is_unreliable(it) && !doubtful.contains(it)).cloned());
         let mut named = std::mem::take(&mut self.run.successors);
-        named.retain(|machine, spare| doubtful.contains(machine) && self.could_succeed(spare, machine));
+        let are_served =
+            doubtful.iter().all(|it| named.contains_key(it) || self.run.without_successor.contains(it));
+        named.retain(|machine, spare| {
+            let is_better = are_served && unreliable.contains(machine) && !self.is_unreliable(spare);
+            (doubtful.contains(machine) || is_better) && self.could_succeed(spare, machine)
+        });
         self.run.successors = named;
-        for machine in doubtful {
-            if !self.run.successors.contains_key(&machine)
-                && let Some(spare) = self.spare_for(&machine).filter(|it| !self.run.is_successor(it))
+        for machine in doubtful.iter().chain(&unreliable) {
+            let will_do = |it: &&Machine| {
+                !self.run.is_successor(it) && (doubtful.contains(machine) || !self.is_unreliable(it))
+            };
+            if !self.run.successors.contains_key(machine)
+                && let Some(spare) = self.spare_for(machine).filter(will_do)
             {
-                self.run.successors.insert(machine, spare.clone());
+                self.run.successors.insert(machine.clone(), spare.clone());
             }
         }
+        self.run.without_successor =
+            doubtful.into_iter().filter(|it| !self.run.successors.contains_key(it)).collect();
     }
 
-    /// Whether a machine that works is to give its slot up.
-    fn must_move(&self, machine: &Machine) -> bool {
-        self.is_leaving(machine)
+    /// Whether a machine is silent, and its scheduler says that it will not be back with its work.
+    pub(super) fn is_dead(&self, machine: &Machine) -> bool {
+        self.detector.unheard_for(machine) >= SILENCE
+            && self.detector.present().any(|(_, it)| it.dead.contains(machine))
     }
 
     /// Whether `spare` has no slot, nothing of it is late, and it has room for the slot of `machine`.
@@ -63,7 +77,8 @@ impl Coordinator {
         let rank = |spare| {
             let is_another = self.run.successors.get(machine) != Some(spare);
             let is_far = rack_of(spare) != rack_of(machine);
-            (is_another, self.run.is_successor(spare), self.setbacks.suspicion(spare), is_far)
+            let record = (self.is_unreliable(spare), self.setbacks.suspicion(spare));
+            (is_another, self.run.is_successor(spare), record, is_far)
         };
         let mut spares = Vec::from_iter(self.unplaced.iter().filter(|it| self.could_succeed(it, machine)));
         let best = spares.iter().map(|it| rank(it)).min()?;
@@ -112,11 +127,19 @@ impl Coordinator {
     /// The next placement, if successors are to take over now because no wait could save any work.
     pub(super) fn succession(&mut self) -> Option<Vec<Machine>> {
         let is_running = matches!(self.run.phase, Phase::Running { .. });
-        let mut movers = self.run.successors.keys().filter(|it| self.must_move(it)).peekable();
-        let are_ready = movers.peek().is_some() && movers.all(|it| self.is_succeeded(it));
-        self.ready_after = are_ready.then(|| self.ready_after.unwrap_or(self.released()));
-        let is_time = !is_running
-            || self.ready_after.is_some_and(|epoch| epoch < self.released())
+        let mut leavers = self.run.successors.keys().filter(|it| self.is_leaving(it)).peekable();
+        let is_outclassed = |it: &Machine| {
+            self.is_unreliable(it) && self.is_succeeded(it) && !self.is_unreliable(&self.run.successors[it])
+        };
+        let are_ready = [
+            leavers.peek().is_some() && leavers.all(|it| self.is_succeeded(it)),
+            self.run.successors.keys().any(is_outclassed),
+        ];
+        let ready_after =
+            [0, 1].map(|at| are_ready[at].then(|| self.ready_after[at].unwrap_or(self.released())));
+        let [is_due, is_rid] =
+            ready_after.map(|it| !is_running || it.is_some_and(|epoch| epoch < self.released()));
+        let is_time = is_due
             || self.run.placement.iter().any(|it| self.is_leaving(it) && !self.has_time_for_an_epoch(it));
         // A job's own `replace_after_seconds` holds whatever is at stake, and after an outage machines return one by one.
         let is_impatient = !is_running
@@ -126,12 +149,16 @@ impl Coordinator {
             && self.detector.is_calm_for(SILENCE);
         let goes = |(machine, _): &(&Machine, _)| {
             let is_silent = self.detector.unheard_for(machine) >= SILENCE + LATE;
-            (self.must_move(machine) && is_time)
+            (self.is_leaving(machine) && is_time)
+                || (is_outclassed(machine) && is_rid)
                 || self.has_left(machine)
+                || self.is_dead(machine)
                 || (is_impatient && is_silent && self.is_succeeded(machine))
         };
         let moves = BTreeMap::from_iter(self.run.successors.iter().filter(goes));
         let next = |machine| moves.get(machine).copied().unwrap_or(machine).clone();
-        (!moves.is_empty()).then(|| self.run.placement.iter().map(next).collect())
+        let placement = (!moves.is_empty()).then(|| self.run.placement.iter().map(next).collect());
+        self.ready_after = ready_after;
+        placement
     }
 }

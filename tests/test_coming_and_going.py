@@ -1,0 +1,38 @@
+"""Machines come and go with no spare, and only the tiles that must move do."""
+
+import json
+import signal
+
+from faults import Underway
+from harness import Lab, Run, grid
+from sites import MANUAL
+from test_passes import join
+
+
+def homes(run: Run) -> list[str]:
+    """The machine that has each tile's first stage."""
+    assignment = json.loads((run.folder / "assignment.json").read_text())
+    plan, machines = assignment["plan"], assignment["resources"]["machines"]
+    cells = plan["cells"][:: len(plan["layers"])]
+    return [machines[cells[owner]["machine"]]["name"] for owner in plan["owners"]]
+
+
+def test_a_job_starts_without_a_late_machine_takes_it_and_deals_out_a_lost_ones_tiles(lab: Lab):
+    lab.stratum("generate", dataset := lab.fresh("dataset"), "--vertices=8000", "--edges=80000")
+    rates = {"cores": 1, "core_gflops": 50, "link_rate": "100Mbit/s"}
+    tables = grid(4, 2, {"replan": False}, machines=4, **MANUAL | rates)
+    underway = Underway(lab, lab.job(dataset, **tables))
+    run, agents = underway.run, join(lab, underway.job, underway.train, "abc")
+    underway.save_more()
+    assert "only 3 of the job's 4 machines have joined" in underway.train.log.read_text()
+    join(lab, underway.job, underway.train, "d")
+    grown = underway.wait_for("it to grow", lambda: run.events("replanned"))[0]
+    assert (grown["partitions"], grown["stages"]) == (4, 2)
+    underway.await_recovery(run.events().index(grown))
+    before, since = homes(run), len(run.events())
+    agents[0].send_signal(signal.SIGINT)
+    underway.await_recovery(since)
+    assert set(before) == set("abcd") and set(homes(run)) == set("bcd")
+    moved = sum(was != now for was, now in zip(before, homes(run), strict=True))
+    assert moved <= 2 * before.count("a")
+    underway.conclude()

@@ -139,6 +139,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [packaging](packaging.md): one `pip install` with etcd inside, and a portable wheel.
 - [developers-loop](developers-loop.md): a quick build, a short check, and all tests on all cores.
 - [launchers](launchers.md): Ray and Slurm, which only start agents.
+- [real-sites](real-sites.md): choosing addresses and names, and hosts that lose only large packets.
 - [real-machines](real-machines.md): power losses and partitions on separate machines.
 - [audit](audit.md): the independent audit's method and findings.
 - [audit-of-pauses](audit-of-pauses.md): the audit of the rebuilt control plane, and the review of its tests.

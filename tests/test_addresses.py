@@ -85,21 +85,28 @@ def test_agents_that_were_given_one_name_say_so(isolated):
 
 
 @needs_nftables
-def test_a_coordinators_host_that_loses_large_packets_is_the_one_replaced(isolated):
+@pytest.mark.parametrize("is_coordinator", [True, False])
+def test_a_host_that_loses_large_packets_is_the_one_replaced(isolated, is_coordinator):
     hosts = Hosts(isolated, 5, ETHERNET)
-    job = job_on_three(isolated, "manual", spares=1, replace_after_seconds=4)
+    job = job_on_three(isolated, "manual", spares=1, replace_after_seconds=8)
     job.update(training={"epochs": 100_000}, plan={"replan": False})
-    train = hosts.start("c1", "train", job)
-    for host in hosts.names[1:]:
+    train, placed = hosts.start("c1", "train", job), {"c2", "c3", "c4"}
+    for host in placed:
         hosts.join(host, job, train.join_address())
-    train.wait_for("some epochs", lambda: job.run.latest_epoch() > 20)
-    bad = [it["machine"] for it in job.run.started() if it.get("role") == "coordinator"][-1]
-    placed = {it["machine"] for it in job.run.events("node_started")}
+    train.wait_for("an epoch", job.run.history)
+    # The spare comes only now, so that the coordinator's host has nodes.
+    hosts.join("c5", job, train.join_address())
+    train.wait_for("the spare", lambda: any(it["machine"] == "c5" for it in job.run.started()))
+    leader = [it["machine"] for it in job.run.started() if it.get("role") == "coordinator"][-1]
+    bad = leader if is_coordinator else max(placed - {leader})
     for host in hosts.names:
         whose = "iifname eth" if host == bad else f"ip saddr 10.9.0.{bad[1:]}"
         rules = f"type filter hook input priority 0; {whose} meta length > 1500 drop;"
         hosts.run(host, "nft", f"table inet cut {{ chain input {{ {rules} }}; }}")
     epoch = job.run.latest_epoch()
-    train.wait_for("more epochs", lambda: job.run.latest_epoch() > epoch + 40)
-    hosts_of_nodes = {it["node"]: it["machine"] for it in job.run.events("node_started")}
-    assert bad not in hosts_of_nodes.values() and placed - {bad} <= {*hosts_of_nodes.values()}
+    train.wait_for("more epochs", lambda: job.run.latest_epoch() > epoch + 20)
+    nodes = job.run.events("node_started")
+    (taken,) = {it["node"] for it in nodes if it["machine"] == "c5"}
+    assert next(it["machine"] for it in nodes if it["node"] == taken) == bad
+    stalls = job.run.events("stalled")
+    assert any(f"towards {bad}: it loses only large packets" in it["reason"] for it in stalls)

@@ -13,6 +13,7 @@ mod discovery;
 mod hold;
 #[cfg(test)]
 mod hung_fetches;
+mod large_packets;
 mod leader;
 mod nodes;
 mod notice;
@@ -102,6 +103,7 @@ struct Loop {
     run_log: RunLog,
     backup: backup::BackupReader,
     port_watch: PortWatch,
+    large_packets: large_packets::LargePackets,
     spare_tiles: SpareTiles,
     rounds_due: Time,
     /// When the machine's room is next measured, unless that is under way.
@@ -303,6 +305,7 @@ impl Loop {
         // Commands read this, and the other records from the disk. So does the work that is about to begin.
         let heartbeat = self.agent.heartbeat_for_command(now);
         self.agent.on_calls(self.port_watch.serve_agent(now, &heartbeat));
+        self.agent.on_large_packets(self.large_packets.are_lost(now, context, &heartbeat));
         *lock(&context.usage) = self.nodes.usage(now);
         *lock(&context.heartbeat) = heartbeat;
         context.turns.end(turn);

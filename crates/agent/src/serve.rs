@@ -85,6 +85,7 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
                 *query,
             )
         }),
+        Query::Echo(text) => json_answer(&text),
         Query::Filler(bytes) => Ok(Box::new(io::repeat(0).take(bytes))),
         query => answer_from_store(&context.store, query),
     }

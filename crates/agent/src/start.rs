@@ -156,6 +156,7 @@ impl Loop {
             run_log: Default::default(),
             backup: Default::default(),
             port_watch: Default::default(),
+            large_packets: Default::default(),
             spare_tiles: Default::default(),
             rounds_due: now,
             room_due: None,

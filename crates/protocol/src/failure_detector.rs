@@ -324,6 +324,11 @@ impl FailureDetector {
                 stalls.extend(Some(of_node(node, machine, CRAWLS)).filter(|it| !stalls.contains(it)));
             }
         }
+        for end in cuts.keys().flat_map(|&(listener, speaker)| [listener, speaker]) {
+            if self.get(end).is_some_and(|it| it.loses_large_packets) {
+                walled.insert(end, "it loses only large packets".into());
+            }
+        }
         cuts.retain(|(listener, speaker), _| !walled.contains_key(listener) && !walled.contains_key(speaker));
         stalls.extend(unreachable(spec, placement, &silent));
         stalls.extend(explain_cuts(&cuts).map(|(stall, blamed)| with_nodes(stall, &blamed)));

@@ -188,6 +188,9 @@ pub struct Heartbeat {
     pub crawling: Vec<(NodeId, Duration)>,
     /// The ports of its nodes that do not answer its own calls.
     pub walled: Vec<SocketAddr>,
+    /// Whether it reaches other machines only in small packets.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub loses_large_packets: bool,
     /// Whether its agent or a node was away a moment ago, for a listener that has not seen that.
     pub is_just_back: bool,
     /// Likewise, whether it has only just found etcd or a coordinator.

@@ -673,7 +673,12 @@ impl Monitor {
         };
         let [silent, cut_off, bad_disks] = [None, Some(true), Some(false)].map(those);
         let dying = Vec::from_iter(dying.into_iter().cloned());
-        (overdue.len() + dying.len() > 0).then_some(Remedy::AddMachine { silent, cut_off, bad_disks, dying })
+        if overdue.len() + dying.len() > 0 {
+            return Some(Remedy::AddMachine { silent, cut_off, bad_disks, dying });
+        }
+        let loses_packets = |it: &&Machine| self.detector.get(it).is_some_and(|it| it.loses_large_packets);
+        let machines = Vec::from_iter(self.placement.iter().filter(loses_packets).cloned());
+        (!machines.is_empty()).then_some(Remedy::MendMtu { machines })
     }
 
     fn keeps_dying(&self, machine: &Machine) -> bool {

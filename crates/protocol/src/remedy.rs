@@ -24,6 +24,11 @@ pub enum Remedy {
         /// Their agents are alive.
         machines: Vec<Machine>,
     },
+    /// Let large packets through.
+    MendMtu {
+        /// The machines that lose them.
+        machines: Vec<Machine>,
+    },
     /// `stratum train --new-etcd`.
     NewEtcd {
         /// The machines that must be named as gone, since they are enough to be training.
@@ -94,6 +99,9 @@ impl fmt::Display for Remedy {
                  machines, or wake that agent if it is frozen. To go on without it, end it first",
                 listed(machines)
             ),
+            Self::MendMtu { machines } => {
+                write!(f, "Give {} the same MTU as the switch and the other machines", listed(machines))
+            }
             Self::NewEtcd { gone } => {
                 write!(
                     f,

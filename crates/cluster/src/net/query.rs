@@ -88,6 +88,8 @@ pub enum Query {
     Disk,
     /// This many bytes, to time a link with.
     Filler(u64),
+    /// The same text, to try a path both ways.
+    Echo(String),
     /// A query that only this machine may answer. All agents show the same certificate, so nothing else proves
     /// whom a connection has reached.
     To(Machine, Box<Query>),
@@ -223,6 +225,7 @@ pub struct Client {
     addressee: Option<Machine>,
     /// How long it waits for a connection, or for the next frame.
     timeout: Duration,
+    has_small_packets: bool,
     /// Since when each address that owes an answer has sent nothing.
     awaited: Mutex<HashMap<SocketAddr, Instant>>,
     /// How many queries to each address are under way. It is locked before `awaited`.
@@ -239,7 +242,12 @@ impl Client {
     /// A client that gives up on a server that has been silent for `timeout`.
     pub fn with_timeout(credentials: Credentials, timeout: Duration) -> Self {
         let (awaited, under_way, idle) = Default::default();
-        Self { credentials, addressee: None, timeout, awaited, under_way, idle }
+        Self { credentials, addressee: None, timeout, has_small_packets: false, awaited, under_way, idle }
+    }
+
+    /// The same, but its links use [small packets](Link::connect_in_small_packets).
+    pub fn in_small_packets(self) -> Self {
+        Self { has_small_packets: true, ..self }
     }
 
     /// Another client, all of whose queries are for `machine` alone.
@@ -383,8 +391,11 @@ impl Client {
         needless: Option<&Needless>,
     ) -> io::Result<Link> {
         let patience = if attempt == Attempt::Second { self.timeout.min(SILENCE) } else { self.timeout };
-        Link::connect_unless(address, &self.credentials, b"null", patience, needless)
-            .inspect(|link| link.set_timeout(self.timeout))
+        let link = match self.has_small_packets {
+            true => Link::connect_in_small_packets(address, &self.credentials, b"null", patience),
+            false => Link::connect_unless(address, &self.credentials, b"null", patience, needless),
+        };
+        link.inspect(|link| link.set_timeout(self.timeout))
     }
 
     fn take_idle(&self, address: SocketAddr) -> Option<Link> {

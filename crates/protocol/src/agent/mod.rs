@@ -118,6 +118,7 @@ pub struct Agent {
     greeted_at: Option<Time>,
     /// Since when its nodes' ports have not answered its own calls.
     unanswered: BTreeMap<SocketAddr, Time>,
+    loses_large_packets: bool,
     /// When the agent or a node last came back from a pause that made it late.
     returned_at: Option<Time>,
     /// When the agent itself last worked on tiles or checkpoints, which is all that the run waits for of a spare.
@@ -169,6 +170,7 @@ impl Agent {
             exchanged_at: None,
             greeted_at: None,
             unanswered: BTreeMap::new(),
+            loses_large_packets: false,
             returned_at: None,
             served_at: None,
             fetched: BTreeSet::new(),
@@ -432,6 +434,11 @@ impl Agent {
     /// Takes in since when its nodes' ports have not answered its own calls.
     pub fn on_calls(&mut self, unanswered: BTreeMap<SocketAddr, Time>) {
         self.unanswered = unanswered;
+    }
+
+    /// See [`Heartbeat::loses_large_packets`].
+    pub fn on_large_packets(&mut self, are_lost: bool) {
+        self.loses_large_packets = are_lost;
     }
 
     /// Takes in the outcome of disk work.
@@ -723,6 +730,7 @@ impl Agent {
             is_joining: self.greeted_at.is_some_and(|at| now < at + LATE)
                 && self.nodes_state() == NodesState::Connecting,
             crawling: self.nodes.crawling(),
+            loses_large_packets: self.loses_large_packets,
             walled: self
                 .unanswered
                 .iter()

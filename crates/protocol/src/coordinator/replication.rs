@@ -213,6 +213,7 @@ impl Coordinator {
     pub(super) fn is_dependable(&self, machine: &Machine, heartbeat: &Heartbeat) -> bool {
         heartbeat.has_sound_disk()
             && !heartbeat.is_leaving
+            && !heartbeat.loses_large_packets
             && (self.run.placement.contains(machine)
                 || self.detector.longest_silence(std::slice::from_ref(machine)) < LATE)
     }
@@ -320,9 +321,9 @@ pub(super) fn those_of<'a>(
     holders.iter().filter(|(machine, it)| chosen(machine, it)).map(|&(machine, _)| machine).collect()
 }
 
-/// Whether a machine's disk answers, if only with an error.
+/// Whether a machine's disk answers, if only with an error, and its answer can get through.
 fn answers(heartbeat: &Heartbeat) -> bool {
-    heartbeat.has_sound_disk() || heartbeat.stored.error.is_some()
+    (heartbeat.has_sound_disk() || heartbeat.stored.error.is_some()) && !heartbeat.loses_large_packets
 }
 
 /// The `holders` whose disks do, or else all.

@@ -22,7 +22,8 @@ machines, while they heard it and had no reason to depose it.
 - **Padding every heartbeat to a full packet** would turn the fault into a plain cut. It was not built: at 1,000 machines the coordinator
   would send 18 MB/s of padding.
 - **Small packets for all messages** would cost where packets are dear ([packets](packets.md)). So a message link uses them only once a
-  connection has failed. etcd has no such moment to hook into, sends little, and always uses them. What that gains by itself was not measured.
+  connection has failed. etcd has no such moment to hook into, sends little, and always uses them. Without that, 2 of 4 runs of `tests/test_addresses.py` never went on,
+  and in the one that was looked at etcd answered nobody. With it, 4 of 4 did.
 - **That was not enough.** Often one link alone stands still, since all else waits for it. Its ends look alike, and the coordinator prefers
   to replace the end that it is not on. So a machine that is held up echoes 64 KiB with three others.
 - **The first such test never fired.** It sent the same 128 KiB again with a small segment size. But a virtual link carries many segments as one

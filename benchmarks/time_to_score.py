@@ -1,17 +1,23 @@
-"""Times the way to a fixed validation accuracy, for Stratum and for PyG on the same cores.
+"""Times the way to a validation accuracy, for Stratum and for PyG on the same cores.
 
-    .venv/bin/python benchmarks/time_to_score.py GRAPH --model residual --target 0.8 \\
-        float32:adam:0.001,0.003 int8:muon:0.003 pyg:adam:0.003 clusters/40:muon:0.001
+    .venv/bin/python benchmarks/time_to_score.py GRAPH --model residual \\
+        float32:adam:0.001,0.003 float32:soap:0.003 sampled/250:soap:0.003 clusters/40:adam:0.001
 
-A contestant is TRAINER:OPTIMIZER:RATES, and is run once for each rate. The trainers are Stratum in
-`float32` or `int8`, `pyg` full-batch with every advantage in pyg_rival.py, PyG on `clusters/N`:
-Cluster-GCN with N steps an epoch, which needs `pip install pymetis`, and PyG on `neighbours/N`:
-N steps an epoch, each on the subgraph among two sampled hops. All start from the same
-weights and are scored on the whole graph after every epoch, on the clock. Stratum's clock also
-covers tracing, planning, starting its processes and saving. Import and METIS are timed apart.
+A contestant is TRAINER:OPTIMIZER:RATES, and is run once for each rate. The trainers are:
+
+    float32, int16, int8   Stratum's exact epochs
+    sampled/N[/ROWS]       N sampled steps in Stratum, and then --finish exact epochs
+    pyg                    full batch, with every advantage in pyg_rival.py
+    clusters/N             PyG's Cluster-GCN with N steps an epoch; it needs `pip install pymetis`
+    neighbours/N           N steps an epoch in PyG, each on the subgraph among two sampled hops
+
+Without --target, the first contestant sets it: 99% of its best gain over guessing the commonest
+class. All start from the same weights and are scored on the whole graph after every epoch, on the
+clock. Stratum's clock also covers tracing, planning, starting its processes, sampling and saving.
+Import and METIS are timed apart.
 
 GRAPH is an undirected graph with classes, as a folder of .npy files or an .npz. Each run prints a
-line of JSON.
+line of JSON, and a table follows.
 """
 
 import pyg_rival  # isort: skip (It asks for huge pages, before torch is loaded.)
@@ -24,6 +30,7 @@ import tempfile
 import time
 import warnings
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from functools import cached_property, partial
 from pathlib import Path
 
@@ -36,6 +43,7 @@ from torch_geometric.nn import GCN2Conv, SAGEConv
 import stratum
 
 WIDTH = 128
+WARMUP_EPOCHS = 3
 CLUSTERS = 1000
 FANOUTS = (10, 5)
 
@@ -46,10 +54,10 @@ Batch = tuple[np.ndarray, torch.Tensor]
 class GCNII(torch.nn.Module):
     kind = "gcnii"
 
-    def __init__(self, features: int, classes: int, layers: int = 32):
+    def __init__(self, features: int, classes: int, width: int = WIDTH, layers: int = 32):
         super().__init__()
-        self.encoder, self.head = Linear(features, WIDTH), Linear(WIDTH, classes)
-        self.convs = ModuleList(GCN2Conv(WIDTH, 0.1, 0.5, depth + 1) for depth in range(layers))
+        self.encoder, self.head = Linear(features, width), Linear(width, classes)
+        self.convs = ModuleList(GCN2Conv(width, 0.1, 0.5, depth + 1) for depth in range(layers))
 
     def forward(self, x, edge_index):
         x = x_0 = self.encoder(x).relu()
@@ -63,11 +71,11 @@ class Residual(torch.nn.Module):
 
     kind = "sage"
 
-    def __init__(self, features: int, classes: int, layers: int = 28):
+    def __init__(self, features: int, classes: int, width: int = WIDTH, layers: int = 28):
         super().__init__()
-        self.encoder, self.head = Linear(features, WIDTH), Linear(WIDTH, classes)
-        self.convs = ModuleList(SAGEConv(WIDTH, WIDTH) for _ in range(layers))
-        self.norms = ModuleList(LayerNorm(WIDTH) for _ in range(layers + 1))
+        self.encoder, self.head = Linear(features, width), Linear(width, classes)
+        self.convs = ModuleList(SAGEConv(width, width) for _ in range(layers))
+        self.norms = ModuleList(LayerNorm(width) for _ in range(layers + 1))
 
     def forward(self, x, edge_index):
         x = self.encoder(x)
@@ -100,9 +108,9 @@ class Race:
         self.edges, self.x, self.y, self.train, self.val = pyg_rival.read_graph(graph, names)
         self.whole = pyg_rival.adjacencies(self.model.kind, self.edges, len(self.x))
 
-    def module(self, seed: int) -> torch.nn.Module:
+    def module(self, seed: int, width: int) -> torch.nn.Module:
         torch.manual_seed(seed)
-        return self.model(self.x.shape[1], int(self.y.max()) + 1)
+        return self.model(self.x.shape[1], int(self.y.max()) + 1, width)
 
     @cached_property
     def dataset(self) -> stratum.Dataset:
@@ -120,9 +128,18 @@ class Race:
         lists = pymetis.CSRAdjacency(self.matrix.indptr, self.matrix.indices)
         return np.array(timed("metis", pymetis.part_graph, CLUSTERS, lists)[1])
 
-    def job(self, module, precision: str, optimizer: str, lr: float, epochs: int) -> stratum.Job:
-        rule = {"adam": stratum.Adam, "muon": stratum.Muon}[optimizer](lr=lr, weight_decay=0.0)
-        training = stratum.Training(epochs=epochs, eval_every=1, precision=precision)
+    def job(self, module, trainer: str, optimizer: str, lr: float, options) -> stratum.Job:
+        rules = {"adam": stratum.Adam, "muon": stratum.Muon, "soap": stratum.SOAP}
+        rule = rules[optimizer](lr=lr, weight_decay=0.0, warmup_epochs=WARMUP_EPOCHS)
+        name, *counts = trainer.split("/")
+        if name == "sampled":
+            steps = dict(zip(("sampled_steps", "sampled_rows"), map(int, counts), strict=False))
+            training = stratum.Training(epochs=options.finish, **steps)
+            falling = stratum.CosineAnnealingLR(t_max=max(options.finish - WARMUP_EPOCHS, 1))
+            rule = replace(rule, schedule=falling)
+        else:
+            training = stratum.Training(epochs=options.epochs, precision=name)
+        training = replace(training, eval_every=1, seed=options.seed)
         return stratum.Job(self.dataset, tempfile.mkdtemp(dir=self.folder), module, rule, training)
 
     def logits(self, module, x, matrices) -> torch.Tensor:
@@ -183,19 +200,23 @@ class Race:
             yield score
 
     def run(self, trainer: str, optimizer: str, lr: float, options: argparse.Namespace):
-        """Each epoch's score, and the seconds that it took to get there."""
-        module, curve, epochs = self.module(options.seed), [], options.epochs
+        """Each epoch's score, and the seconds that it took to get there.
+
+        A run ends at the target, except one with sampled steps, whose last score matters too.
+        """
+        module, curve, epochs = self.module(options.seed, options.width), [], options.epochs
+        goal = math.inf if trainer.startswith("sampled") else options.target or math.inf
 
         def is_over(score: float) -> bool:
             curve.append((score, time.perf_counter() - began))
-            return score >= options.target or curve[-1][1] > options.seconds
+            return score >= goal or curve[-1][1] > options.seconds
 
         def on_epoch(epoch: stratum.Epoch) -> None:
             if is_over(epoch.val_score):
                 raise stratum.StopTraining
 
-        if trainer in ("float32", "int16", "int8"):
-            job, began = self.job(module, trainer, optimizer, lr, epochs), time.perf_counter()
+        if trainer in ("float32", "int16", "int8") or trainer.startswith("sampled"):
+            job, began = self.job(module, trainer, optimizer, lr, options), time.perf_counter()
             job.train(progress=False, on_epoch=on_epoch)
             return curve
         optimizers = torch_optimizers(module, optimizer, lr)
@@ -217,21 +238,26 @@ def timed(what: str, function, *arguments):
 
 
 def main(options: argparse.Namespace) -> None:
+    curves = {}
     with tempfile.TemporaryDirectory() as folder:
         race = Race(options.graph, options.model, Path(folder))
-        for trainer, optimizer, rates in (
-            contestant.split(":") for contestant in options.contestants
-        ):
+        guess = race.y[race.val].bincount().max().item() / race.val.sum().item()
+        for contestant in options.contestants:
+            trainer, optimizer, rates = contestant.split(":")
             for lr in map(float, rates.split(",")):
-                curve = race.run(trainer, optimizer, lr, options)
-                result = {
-                    "contestant": f"{trainer}:{optimizer}:{lr}",
-                    "reached": curve[-1][0] >= options.target,
-                    "epochs": len(curve),
-                    "seconds": round(curve[-1][1], 1),
-                    "scores": [round(score, 3) for score, _ in curve],
-                }
-                print(json.dumps(result), flush=True)
+                name = f"{trainer}:{optimizer}:{lr}"
+                curves[name] = race.run(trainer, optimizer, lr, options)
+                curve = [[round(score, 4), round(seconds, 1)] for score, seconds in curves[name]]
+                print(json.dumps({"contestant": name, "curve": curve}), flush=True)
+            best = max(score for curve in curves.values() for score, _ in curve)
+            options.target = options.target or guess + 0.99 * (best - guess)
+
+    print(f"| to {options.target:.2%} | seconds (epochs) | best | last | at |\n{'|---' * 5}|")
+    for name, curve in curves.items():
+        there = ((at, it) for at, it in enumerate(curve, 1) if it[0] >= options.target)
+        took = next((f"{seconds:.1f} ({at})" for at, (_, seconds) in there), "not reached")
+        (best, _), (last, seconds) = max(curve), curve[-1]
+        print(f"| {name} | {took} | {best:.1%} | {last:.1%} | {seconds:.0f} ({len(curve)}) |")
 
 
 if __name__ == "__main__":
@@ -240,8 +266,10 @@ if __name__ == "__main__":
     parser.add_argument("graph", type=Path)
     parser.add_argument("contestants", nargs="+")
     parser.add_argument("--model", choices=MODELS, default="residual")
-    parser.add_argument("--target", type=float, default=0.8, help="the validation accuracy")
+    parser.add_argument("--target", type=float, help="the validation accuracy")
     parser.add_argument("--epochs", type=int, default=100, help="give up after this many")
+    parser.add_argument("--finish", type=int, default=20, help="exact epochs after sampled steps")
+    parser.add_argument("--width", type=int, default=WIDTH)
     parser.add_argument("--seconds", type=float, default=math.inf, help="or after this long")
     parser.add_argument("--seed", type=int, default=0)
     main(parser.parse_intermixed_args())

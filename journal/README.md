@@ -34,6 +34,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [edge-messages](edge-messages.md): messages that read their edge's features or type.
 - [links](links.md): the loss and gradient of link prediction.
 - [embeddings](embeddings.md): splitting a table of learned embeddings with the graph.
+- [sampled-steps](sampled-steps.md): making epoch 0 by steps on sampled subgraphs, in one process.
 - [muon](muon.md): the Muon optimizer, orthogonalised in float32.
 - [soap](soap.md): the SOAP optimizer, with eigenvectors that have one possible result.
 - [programs](programs.md): compiling a stage, so that its memory can be counted.

@@ -70,6 +70,9 @@ class Watcher:
 
     def _handle(self, event: Event, bar: tqdm) -> None:
         match event["event"]:
+            case "sampled_steps":
+                done = f"{event['step']}/{event['steps']}"
+                bar.set_postfix({"sampled step": done, "loss": event["loss"]})
             case "epoch_saved":
                 epoch = Epoch.from_event(event)
                 self._shown["loss"] = epoch.loss

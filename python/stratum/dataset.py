@@ -8,14 +8,14 @@ import json
 import os
 import sys
 import tempfile
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal, Protocol, Self, TypedDict, Unpack, cast
+from typing import TYPE_CHECKING, Any, Literal, Protocol, Self, TypedDict, Unpack, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from stratum import _hetero, _ogb_links, _ogb_splits
+from stratum import _hetero, _ogb_links, _ogb_splits, _subgraphs
 from stratum._command import PathLike, execute, flags, warn
 from stratum._edges import with_edge_index
 from stratum._hetero import array_of, check_unmasked
@@ -23,6 +23,9 @@ from stratum._paths import local, located
 from stratum._progress import follow_import
 from stratum._staging import staging_folder
 from stratum.errors import BadInputError, StratumError
+
+if TYPE_CHECKING:
+    from torch_geometric.data import Data
 
 _OF_SPLITS = ("mask", "edge_index", "edge_type", "edge_label")
 _ARRAYS = (
@@ -354,6 +357,25 @@ class Dataset:
     def pair_types(self) -> list[str]:
         """The name of each type of pair, from 0, if the source named them."""
         return self._names("pair_types")
+
+    def subgraphs(self, steps: int, rows: int = 2048, seed: int = 0) -> Iterator["Data"]:
+        """The subgraphs that a job's `sampled_steps` train on, with its `sampled_rows` and `seed`.
+
+        The first `batch_size` vertices of each are those that it was drawn for. `train_mask` marks
+        the ones whose loss counts, and `n_id` has each vertex's number in the dataset. Only
+        training vertices have labels: the others' `y` is -1 for classes, and else NaN.
+        """
+        return _subgraphs.of_steps(self, steps, rows, seed)
+
+    def neighbourhood(
+        self, vertices: ArrayLike, num_neighbors: Sequence[int] = (10, 5), seed: int = 0
+    ) -> "Data":
+        """Some vertices, hops of so many random in-neighbours each, and all edges among them.
+
+        As with PyG's `NeighborLoader`, -1 takes every neighbour, the given vertices come first, and
+        `n_id` has each vertex's number in the dataset. The masks mark only the given vertices.
+        """
+        return _subgraphs.around(self, vertices, num_neighbors, seed)
 
     def _names(self, kind: str) -> list[str]:
         text, name = bytes(self._name_files.get(kind, b"")), f"{kind}.txt"

@@ -48,6 +48,7 @@ class Training:
     `layer_precision` gives some layers another precision, as in `{"convs.3": "int16"}`.
     Saved epochs are also copied to `backup`, a folder or a bucket such as `"s3://bucket/prefix"`.
     `loss`, `negatives` and `eval_negatives` are for link prediction.
+    `sampled_steps` on subgraphs of about `sampled_rows` vertices (2,048) make epoch 0.
     """
 
     epochs: int = 100
@@ -70,6 +71,8 @@ class Training:
     negatives: int | None = None
     eval_negatives: int | None = None
     trace: bool = False
+    sampled_steps: int = 0
+    sampled_rows: int | None = None
 
 
 @dataclass(frozen=True)

@@ -12,6 +12,7 @@ use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use stratum_base::{lock, say};
+use stratum_cluster::events::SampledSteps;
 use stratum_job::TrainingSpec;
 use stratum_planner::{Forecast, duration};
 use stratum_protocol::monitor::Event;
@@ -76,14 +77,21 @@ struct Recent {
     saved: Option<Instant>,
     val_score: Option<f64>,
     printed: Option<Instant>,
+    /// The first sampled step that was told of, and when.
+    first_sampled: Option<(u64, Instant)>,
 }
 
 impl Progress {
     /// For a job with this `[training]` table. Nothing shows until there is news.
     pub fn new(training: &TrainingSpec) -> Result<Self> {
         let (style, epochs) = (ProgressStyle::with_template("{bar:30} {wide_msg}")?, training.epochs);
-        let recent =
-            Recent { forecast: Forecast::new(training), saved: None, val_score: None, printed: None };
+        let recent = Recent {
+            forecast: Forecast::new(training),
+            saved: None,
+            val_score: None,
+            printed: None,
+            first_sampled: None,
+        };
         let (bar, (wake, woken)) = (ProgressBar::new(epochs).with_style(style), mpsc::sync_channel(1));
         let has_bar = !bar.is_hidden();
         let terminal =
@@ -112,6 +120,7 @@ impl Progress {
     fn tell(&self, news: News) {
         match news {
             News::Note(text) => self.say(&text),
+            News::Sampled(steps) => self.sampled(steps),
             News::Checked(epoch, took) => lock(&self.recent).forecast.checked(epoch, took.as_secs_f64()),
             News::Planned(prediction) => {
                 lock(&self.recent).forecast.planned(prediction.link_seconds / prediction.epoch_seconds);
@@ -153,12 +162,29 @@ impl Progress {
         let val = recent.val_score.map_or(String::new(), |score| format!("  val {score:.4}"));
         let line =
             format!("epoch {epoch}/{}  loss {:.4}{val}{left}", self.epochs, facts.loss.unwrap_or(f64::NAN));
+        self.show_line(recent, *epoch, line, *epoch == self.epochs);
+    }
+
+    /// Shows how far the sampled steps have got.
+    pub fn sampled(&self, SampledSteps { step, steps, loss }: SampledSteps) {
+        let recent = &mut *lock(&self.recent);
+        let (first, began) = *recent.first_sampled.get_or_insert((step, Instant::now()));
+        let left = began.elapsed().as_secs_f64() * (steps - step) as f64 / (step - first) as f64;
+        let left =
+            if first < step && step < steps { format!("  {} left", duration(left)) } else { String::new() };
+        self.show_line(
+            recent,
+            0,
+            format!("sampled step {step}/{steps}  loss {loss:.4}{left}"),
+            step == steps,
+        );
+    }
+
+    fn show_line(&self, recent: &mut Recent, epoch: u64, line: String, is_last: bool) {
         if self.has_bar {
-            *lock(&self.terminal.position) = Some((*epoch, line));
+            *lock(&self.terminal.position) = Some((epoch, line));
             let _ = self.wake.try_send(());
-        } else if recent.printed.is_none_or(|printed| printed.elapsed() >= LINE_EVERY)
-            || *epoch == self.epochs
-        {
+        } else if recent.printed.is_none_or(|printed| printed.elapsed() >= LINE_EVERY) || is_last {
             recent.printed = Some(Instant::now());
             self.say(&line);
         }

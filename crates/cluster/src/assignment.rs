@@ -329,6 +329,7 @@ impl Subject {
     fn what_carries_over(&self) -> Value {
         let (mut all, optimizer) = (self.identity(), &self.job.optimizer);
         (all["training"]["precision"], all["training"]["layer_precision"]) = Default::default();
+        (all["training"]["sampled_steps"], all["training"]["sampled_rows"]) = Default::default();
         all["model"]["initial_weights_for"] = Value::Null;
         let is_rmsprop = optimizer.kind == OptimizerKind::RmsProp;
         all["optimizer"] = json!({
@@ -397,7 +398,7 @@ impl Subject {
     /// The keys that decide the weights. Files count by their contents, not their places.
     fn identity(&self) -> Value {
         let Job { model, optimizer, training, .. } = &self.job;
-        json!({
+        let mut all = json!({
             "dataset": format!("fingerprint {}", self.dataset.fingerprint),
             "model": ModelSpec { graph: None, initial_weights: None, weights_by_position: false, ..model.clone() },
             "optimizer": optimizer,
@@ -415,7 +416,13 @@ impl Subject {
                 "eval_negatives": training.eval_negatives,
                 "metric": training.metric.filter(|_| training.best_by == BestBy::ValScore),
             },
-        })
+        });
+        // A job without them keeps the id that it has always had.
+        if training.sampled_steps > 0 {
+            all["training"]["sampled_steps"] = training.sampled_steps.into();
+            all["training"]["sampled_rows"] = training.sampled_rows().into();
+        }
+        all
     }
 }
 

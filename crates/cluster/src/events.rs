@@ -51,6 +51,7 @@ pub enum Event {
         pid: u32,
         address: SocketAddr,
     },
+    SampledSteps(SampledSteps),
     EpochSaved {
         epoch: Epoch,
         #[serde(flatten)]
@@ -101,6 +102,17 @@ pub enum Event {
     Failed {
         reason: String,
     },
+}
+
+/// How far the steps that make epoch 0 have got.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SampledSteps {
+    /// How many are done.
+    pub step: u64,
+    /// How many there are.
+    pub steps: u64,
+    /// The mean loss on their own subgraphs of those since the last such event.
+    pub loss: f64,
 }
 
 impl Event {
@@ -317,7 +329,9 @@ impl LogState {
     }
 
     fn take(&mut self, event: &Event) {
-        (self.told.anything, self.ending) = (true, None);
+        self.ending = None;
+        // The run has not begun, so its machines will not be resuming it.
+        self.told.anything |= !matches!(event, Event::SampledSteps(_));
         match event {
             Event::NodeStarted { .. } | Event::ServiceStarted { .. } => {
                 self.processes.extend(place(event).map(|place| (place, event.clone())));
@@ -337,7 +351,10 @@ impl LogState {
                 self.recent.drain(..self.recent.len().saturating_sub(RECENT_EPOCHS));
             }
             Event::Replanned { .. } => self.recent.clear(),
-            Event::CopyRepaired { .. } | Event::NotRecomputed { .. } | Event::Slow(_) => {}
+            Event::SampledSteps(_)
+            | Event::CopyRepaired { .. }
+            | Event::NotRecomputed { .. }
+            | Event::Slow(_) => {}
             Event::Recomputed(verdict) => self.recomputed = Some(*verdict),
             Event::Stalled { stall, remedies } => {
                 self.stall = Some(stall.clone());

@@ -44,6 +44,8 @@ impl Vertex {
     pub const VAL: u8 = 2;
     /// The flag of test vertices.
     pub const TEST: u8 = 4;
+    /// In a [subgraph](crate::sampler::Subgraph), the flag of vertices whose loss does not count. It is never stored.
+    pub const CONTEXT: u8 = 8;
 
     /// The degree by which hubs are chosen.
     pub fn degree(&self) -> u64 {

@@ -22,6 +22,7 @@ mod outdated;
 mod pairs;
 pub mod partial;
 mod replace;
+pub mod sampler;
 mod scratch;
 mod sorter;
 mod source;

@@ -520,6 +520,13 @@ pub enum BestBy {
 pub struct TrainingSpec {
     /// The last epoch to train.
     pub epochs: u64,
+    /// Steps on sampled subgraphs, which one process takes to make epoch 0. They may bring a good score several times
+    /// sooner, but are not exact and cannot train every job, so there are none unless asked for. See `journal/sampled-steps.md`.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub sampled_steps: u64,
+    /// About how many vertices each of those subgraphs has. Left out: 2,048.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sampled_rows: Option<u32>,
     /// Optimizer steps in an epoch, each on its share of the training vertices.
     pub batches_per_epoch: u64,
     /// Batch `t` uses version `max(0, t - staleness)` of the weights. A forecast also reads the version before that, so
@@ -571,6 +578,8 @@ impl Default for TrainingSpec {
     fn default() -> Self {
         Self {
             epochs: 100,
+            sampled_steps: 0,
+            sampled_rows: None,
             batches_per_epoch: 1,
             staleness: 0,
             precision: Precision::Float32,
@@ -594,7 +603,16 @@ impl Default for TrainingSpec {
     }
 }
 
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
 impl TrainingSpec {
+    /// As given, or the default.
+    pub fn sampled_rows(&self) -> usize {
+        self.sampled_rows.unwrap_or(2048) as usize
+    }
+
     /// Whether any layer's rows may be rounded.
     pub fn rounds(&self) -> bool {
         let of_layers = self.layer_precision.iter().flat_map(BTreeMap::values);

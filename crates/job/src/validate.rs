@@ -9,6 +9,8 @@ const MOST_LAYERS: u64 = 10_000;
 const MOST_CHANNELS: u64 = 1 << 24;
 const MOST_EPOCHS: u64 = 1_000_000_000_000;
 const MOST_BATCHES: u64 = 1_000_000;
+const MOST_SAMPLED_STEPS: u64 = 10_000_000;
+const MOST_SAMPLED_ROWS: u64 = 1 << 24;
 const MOST_MACHINES: u64 = 100_000;
 const MOST_NEGATIVES: u64 = 100_000_000;
 
@@ -199,6 +201,8 @@ impl Job {
         let training = &self.training;
         within("training.epochs", training.epochs, 0, MOST_EPOCHS)?;
         within("training.batches_per_epoch", training.batches_per_epoch, 1, MOST_BATCHES)?;
+        within("training.sampled_steps", training.sampled_steps, 0, MOST_SAMPLED_STEPS)?;
+        within("training.sampled_rows", training.sampled_rows() as u64, 64, MOST_SAMPLED_ROWS)?;
         within("training.save_every", training.save_every, 1, MOST_EPOCHS)?;
         within("training.staleness", training.staleness, 0, MOST_BATCHES)?;
         at_least_one("training.patience", training.patience)?;

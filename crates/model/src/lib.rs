@@ -45,7 +45,7 @@ pub use ops::{Degree, Edges, Loops, Op, OpNode, Param, Submatrix, Unary, Value};
 pub use optimizer::{Optimizer, StepLog};
 pub use packed::Packed;
 pub use precision::{Type, Types, rounds_results, spares_frozen};
-pub use reference::Reference;
+pub use reference::{Reference, sampled};
 pub use revisions::revisions;
 pub use scores::Scores;
 pub use state::{Digests, State};

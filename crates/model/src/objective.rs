@@ -128,7 +128,8 @@ impl Objective {
     /// Which of an epoch's batches takes a vertex's loss, if it is a training vertex.
     fn share_of(&self, vertex: &Vertex) -> Option<usize> {
         let draw = u64::from(self.shares.bits(vertex.original_id));
-        (vertex.split & Vertex::TRAIN != 0).then_some(((draw * self.batches_per_epoch) >> 32) as usize)
+        (vertex.split & (Vertex::TRAIN | Vertex::CONTEXT) == Vertex::TRAIN)
+            .then_some(((draw * self.batches_per_epoch) >> 32) as usize)
     }
 
     fn share(&self, batch: u64) -> usize {

@@ -78,13 +78,8 @@ impl Rows<'_> {
         let Stored::Tile(ids) = &self.stored else { return Ok(()) };
         let (meta, mut lists) = (self.dataset.meta(), TileEdges::default());
         self.dataset.read_edges(meta.tile_of(ids.start), Direction::In, &mut lists)?;
-        for (id, out) in ids.clone().zip(out.chunks_exact_mut(out.len() / ids.len())) {
-            let counts: &mut [u32] = bytemuck::cast_slice_mut(out);
-            lists.types[lists.span(id as usize % meta.tile_rows)]
-                .iter()
-                .for_each(|&it| counts[usize::from(it)] += 1);
-            out.iter_mut().for_each(|count| *count = count.to_bits() as f32);
-        }
+        let first = ids.start as usize % meta.tile_rows;
+        count_types(out, &lists, first..first + ids.len());
         Ok(())
     }
 
@@ -118,6 +113,16 @@ impl Rows<'_> {
             }
             Stored::Memory { labels, .. } => Ok(labels[..words].to_vec()),
         }
+    }
+}
+
+/// Counts the edges of some of a tile's `rows` by type.
+pub(crate) fn count_types(out: &mut [f32], lists: &TileEdges, rows: Range<usize>) {
+    out.fill(0.0);
+    for (out, row) in out.chunks_exact_mut(out.len() / rows.len()).zip(rows) {
+        let counts: &mut [u32] = bytemuck::cast_slice_mut(out);
+        lists.types[lists.span(row)].iter().for_each(|&it| counts[usize::from(it)] += 1);
+        out.iter_mut().for_each(|count| *count = count.to_bits() as f32);
     }
 }
 

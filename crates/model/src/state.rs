@@ -157,11 +157,15 @@ impl State {
         optimizer: &OptimizerSpec,
         staleness: u64,
     ) -> Self {
-        let mut state =
-            Self::empty(Weights::zeros, model, 0..model.layers(), HeldRows::all(model), optimizer, staleness);
-        state.versions.iter_mut().chain(&mut state.forecasts).for_each(|set| set.clone_from(weights));
-        state.seal(model, 0);
-        state
+        Self::empty(Weights::zeros, model, 0..model.layers(), HeldRows::all(model), optimizer, staleness)
+            .starting_from(model, weights)
+    }
+
+    /// A state of version 0, with other weights.
+    pub(crate) fn starting_from(mut self, model: &Model, weights: &Weights) -> Self {
+        self.versions.iter_mut().chain(&mut self.forecasts).for_each(|set| set.clone_from(weights));
+        self.seal(model, 0);
+        self
     }
 
     /// Has all of rayon's threads share its steps, a parameter each, with the same bits. Each thread then holds

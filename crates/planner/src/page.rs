@@ -23,6 +23,9 @@ impl Display for Prediction {
             ByteSize(self.cap_bytes)
         )?;
         self.memory.iter().try_for_each(|item| writeln!(f, "{item}"))?;
+        if let Some(bytes) = self.sampled_steps_bytes {
+            writeln!(f, "\nThe sampled steps: at most {}, where `stratum train` runs", ByteSize(bytes))?;
+        }
         if !self.runners_up.is_empty() {
             writeln!(f, "\nRunners-up")?;
         }

@@ -70,7 +70,7 @@ pub fn refuse_without_memory() {
 }
 
 /// The most memory that this process can hope for.
-pub(crate) fn memory_bytes() -> u64 {
+pub fn memory_bytes() -> u64 {
     limits().fold(crate::available_memory_bytes(), u64::min)
 }
 

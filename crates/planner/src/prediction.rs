@@ -118,6 +118,9 @@ pub struct Prediction {
     pub memory: Vec<Item>,
     /// The most that any node spills.
     pub peak_spill_bytes: u64,
+    /// The memory that the command's own process needs for the job's sampled steps. Only that command knows it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sampled_steps_bytes: Option<u64>,
     /// How many epochs the nodes may run ahead of saving.
     pub unsaved_epochs: u64,
     /// The epochs whose third holders the disks have room for.
@@ -272,6 +275,7 @@ impl Prediction {
             cap_bytes: resources.cap_bytes,
             memory: winner.fullest_node(),
             peak_spill_bytes: winner.cut.peak_spill_bytes(),
+            sampled_steps_bytes: None,
             unsaved_epochs: MOST_UNSAVED_EPOCHS,
             third_holders: ThirdHolders::Kept,
             by_stage: winner.stage_summaries(),

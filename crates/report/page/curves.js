@@ -9,6 +9,14 @@ const [TALL_PIXELS, SHORT_PIXELS] = [340, 150];
  */
 const CURVES = [
   {
+    title: () => "Loss on sampled subgraphs",
+    by: "step",
+    x: ({ sampled }) => sampled.map(({ step }) => step),
+    row: "learning",
+    format: number,
+    lines: ({ sampled }) => [["training", "blue", sampled.map(({ loss }) => loss)]],
+  },
+  {
     title: () => "Loss",
     row: "learning",
     format: number,

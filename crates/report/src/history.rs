@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
-use stratum_cluster::events::parse_line;
+use stratum_cluster::events::{SampledSteps, parse_line};
 use stratum_cluster::run_folder::EVENTS;
 use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{Cause, Epoch, Facts, Stall};
@@ -84,6 +84,7 @@ pub(crate) struct Remark {
 #[derive(Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 enum Line {
+    SampledSteps(SampledSteps),
     EpochSaved(Saved),
     Stalled {
         time: f64,
@@ -114,6 +115,8 @@ pub(crate) struct History {
     read_bytes: u64,
     /// The log's length and time when it was last read.
     seen: Option<(u64, SystemTime)>,
+    /// Of their latest attempt.
+    pub sampled: Vec<SampledSteps>,
     pub epochs: Vec<Saved>,
     pub outages: Vec<Outage>,
     pub remarks: Vec<Remark>,
@@ -158,6 +161,10 @@ impl History {
         let epoch = self.epochs.last().map_or(0, |saved| saved.epoch);
         let open = self.outages.last_mut().filter(|outage| outage.ended.is_none());
         match (line, open) {
+            (Line::SampledSteps(latest), _) => {
+                self.sampled.retain(|earlier| earlier.step < latest.step && earlier.steps == latest.steps);
+                self.sampled.push(latest);
+            }
             (Line::EpochSaved(saved), _) => self.epochs.push(saved),
             (Line::Stalled { stall, .. }, Some(outage)) => {
                 outage.reasons.push(stall.reason);

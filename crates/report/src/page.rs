@@ -86,6 +86,7 @@ impl Snapshot<'_> {
             "module": self.module(),
             "plan": self.plan,
             "curves": self.curves(),
+            "sampled": self.history.sampled,
             "others": self.others,
             "grad_norms": { "first": norms().next(), "latest": norms().next_back() },
             "latest": Vec::from_iter(latest.map(|it| Saved { facts: self.as_now(&it.facts), ..it.clone() })),

@@ -14,6 +14,8 @@ use stratum_model::shard::Initial;
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::{Checksum, PIECE_BYTES};
 
+use crate::sampled;
+
 /// The shards of epoch 0. They may be larger than memory, so they are in a file, and one without a name, so that no crash
 /// leaves it behind. It is written when it is first asked for, which in a resumed run is usually never.
 pub struct InitialShards {
@@ -68,16 +70,30 @@ impl InitialShards {
     }
 
     fn write(&self) -> Result<Written> {
-        let Subject { model, job, initial, .. } = &self.subject;
+        let Subject { model, job, .. } = &self.subject;
         let failed = || format!("cannot write the initial weights in {}", self.folder.display());
-        let mut file = tempfile::tempfile_in(&self.folder).with_context(failed)?;
-        let places = Initial::open(model, job)?.write(&file).with_context(failed)?;
-        ensure!(
-            checksum_of_initial_weights(job) == *initial,
-            "`model.initial_weights` has changed since `stratum train` started; put it back"
-        );
+        let (mut file, places) = if job.training.sampled_steps > 0 {
+            // The steps are taken here only if the folder and all machines have lost their result.
+            let file = File::open(sampled::shard_in(&self.folder, &self.subject, &|| Ok(()), drop)?)?;
+            let whole = 0..file.metadata()?.len();
+            (file, vec![whole])
+        } else {
+            let file = tempfile::tempfile_in(&self.folder).with_context(failed)?;
+            let places = Initial::open(model, job)?.write(&file).with_context(failed)?;
+            check_unchanged(&self.subject)?;
+            (file, places)
+        };
         file.rewind()?;
         let checksums = places.iter().map(|it| Checksum::of_stream((&file).take(it.end - it.start)));
         Ok(Written { checksums: checksums.collect::<io::Result<_>>()?, places, file })
     }
+}
+
+/// Fails if the file of initial weights that has just been read is not the one that the run knows.
+pub fn check_unchanged(subject: &Subject) -> Result<()> {
+    ensure!(
+        checksum_of_initial_weights(&subject.job) == subject.initial,
+        "`model.initial_weights` has changed since `stratum train` started; put it back"
+    );
+    Ok(())
 }

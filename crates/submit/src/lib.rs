@@ -28,6 +28,7 @@ mod recompute;
 mod replan;
 mod restore;
 mod results;
+pub mod sampled;
 mod sbatch;
 mod scout;
 mod session;
@@ -61,6 +62,8 @@ pub enum News<'a> {
     Note(String),
     /// The plan that is about to run.
     Planned(&'a Prediction),
+    /// The sampled steps have got further.
+    Sampled(stratum_cluster::events::SampledSteps),
     /// `recompute_every` has trained an epoch again, which took so long.
     Checked(stratum_protocol::Epoch, std::time::Duration),
     /// Something that has happened to the run.

@@ -9,7 +9,7 @@ use stratum_archive::Which;
 use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes, warn};
 use stratum_cluster::assignment::{Inherited, Subject, training};
 use stratum_cluster::disk::{self, Folder, store_at};
-use stratum_cluster::events::{Event, Log, scores};
+use stratum_cluster::events::{Event, Log, SampledSteps, scores};
 use stratum_cluster::run_folder::{
     ALIASES, ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, NAMES, REFERENCE_MACHINE, RunFolder,
 };
@@ -29,6 +29,7 @@ pub fn train_alone(
     dir: &Path,
     from: Option<(&Path, Which)>,
     mut on_saved: impl FnMut(&Record),
+    on_sampled: impl Fn(SampledSteps) + Sync,
 ) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
     dataset.check_seal(job.dataset_seal.as_deref(), &job.dataset)?;
@@ -86,6 +87,13 @@ pub fn train_alone(
         let stages = 0..store.manifest(epoch)?.shards.len();
         let shards = Vec::from_iter(stages.map(|stage| store.0.path(shard_path(epoch, stage))));
         shard::load(&shards, &model, epoch * job.training.batches_per_epoch, &mut reference.state)?;
+    } else if job.training.sampled_steps > 0 {
+        let tell = |steps| {
+            log.add(&Event::SampledSteps(steps));
+            on_sampled(steps);
+        };
+        let state = crate::sampled::take((job, &model), (&dataset, &|_| Ok(())), &|| Ok(()), tell)?;
+        reference.state = state.in_parallel();
     }
     loop {
         let (epoch, facts) = match commit_log.latest() {

@@ -156,6 +156,9 @@ fn train_under(
     job.cluster.etcd.iter().try_for_each(stratum_cluster::etcd::check_site)?;
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
     check_open_files(&job.cluster, machines_with_spares(&job.cluster))?;
+    if is_new && takes_first_weights && !may_attach {
+        crate::sampled::plan_memory(job, &subject.model, dataset.meta(), Some(&dataset))?;
+    }
     folder.path(EVENTS).exists().then(|| claim(watchdog, &folder, &subject)).transpose()?;
     let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
         stratum_cluster::etcd::check_program(&job.cluster)?;
@@ -322,6 +325,7 @@ impl Run<'_> {
             assignment.subject = heir;
             assignment.spec.goal = assignment.subject.goal();
         }
+        self.session.take_sampled_steps(&assignment.subject)?;
         self.take_up(&mut assignment.subject)?;
         if recovery.redo_lost {
             self.session.give_leave();

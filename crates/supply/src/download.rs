@@ -5,7 +5,7 @@ use std::io::Seek;
 use std::path::Path;
 
 use anyhow::Result;
-use stratum_base::{BadInput, Corrupt, TileId, progress};
+use stratum_base::{BadInput, Corrupt, TileId, is_url, progress};
 use stratum_graph::partial::{Origin, Part, PartialCopy, batches};
 use stratum_graph::summary::SUMMARY_FILE;
 use stratum_graph::{Dataset, NAME_FILES, NAME_LIST_FILE, PART_DIGESTS_FILE};
@@ -95,6 +95,16 @@ pub(crate) fn open(bucket: &Bucket, need: Need, go_on: &dyn Fn() -> Result<()>) 
             }
         }
     }
+    fill(&copy, bucket, wanted, go_on).map(|()| dataset)
+}
+
+/// Fetches those of the `wanted` parts that the copy lacks.
+fn fill(
+    copy: &PartialCopy,
+    bucket: &Bucket,
+    wanted: Vec<Part>,
+    go_on: &dyn Fn() -> Result<()>,
+) -> Result<()> {
     // A copy without digests is a draft, and what it holds is checked with it.
     let fetch = |batch: &&[Part]| match copy.digests() {
         Some(digests) => copy.fetch(batch, &digests.guard(bucket)),
@@ -104,7 +114,43 @@ pub(crate) fn open(bucket: &Bucket, need: Need, go_on: &dyn Fn() -> Result<()>) 
         in_parallel(some, fetch)?;
         go_on()?;
     }
-    Ok(dataset)
+    Ok(())
+}
+
+/// A job's `dataset`, for a reader that says as it goes which parts it needs.
+pub struct OnDemand(Place);
+
+enum Place {
+    Folder(Box<Dataset>),
+    Bucket(Box<(PartialCopy, Bucket)>),
+}
+
+impl OnDemand {
+    /// Of a bucket, it reads only what every copy has.
+    pub fn open(location: &str) -> Result<Self> {
+        if !is_url(location) {
+            return Ok(Self(Place::Folder(Dataset::open(Path::new(location))?.into())));
+        }
+        let bucket = Bucket::open(location)?;
+        Ok(Self(Place::Bucket((guarded_copy(&Entry::of(&bucket)?, &bucket)?, bucket).into())))
+    }
+
+    /// The folder, or the user's copy of the bucket.
+    pub fn dataset(&self) -> &Dataset {
+        match &self.0 {
+            Place::Folder(dataset) => dataset,
+            Place::Bucket(it) => it.0.dataset(),
+        }
+    }
+
+    /// Makes sure that it has some `parts`, unless `go_on` fails first.
+    pub fn fetch(&self, parts: &[Part], go_on: &dyn Fn() -> Result<()>) -> Result<()> {
+        go_on()?;
+        match &self.0 {
+            Place::Folder(_) => Ok(()),
+            Place::Bucket(it) => progress::watched(|| fill(&it.0, &it.1, parts.into(), go_on)),
+        }
+    }
 }
 
 /// Opens a copy with the summary, and the names that the bucket has now. An older dataset does not list them, so all are asked for.

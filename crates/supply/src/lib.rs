@@ -31,6 +31,7 @@ use stratum_graph::{Dataset, Meta};
 
 use bucket::Bucket;
 pub use cache::{EdgeStream, TileCache};
+pub use download::OnDemand;
 pub use drafts::release_drafts;
 pub use genuine::{Genuine, Source, check_for_fetching, check_genuine, hold_genuine};
 pub use objects::open_tables;

@@ -16,6 +16,7 @@ mod rehearse;
 mod report;
 mod sample;
 mod status;
+mod subgraphs;
 mod train;
 mod verify;
 
@@ -48,6 +49,8 @@ pub enum Command {
     #[command(hide = true)]
     Sample(sample::Args),
     #[command(hide = true)]
+    Subgraphs(subgraphs::Args),
+    #[command(hide = true)]
     Rehearse(rehearse::Args),
 }
 
@@ -72,6 +75,7 @@ impl Command {
             Self::Planner(args) => planner::run(args),
             Self::Collect(args) => collect::run(args),
             Self::Sample(args) => sample::run(args),
+            Self::Subgraphs(args) => subgraphs::run(args),
             Self::Rehearse(args) => rehearse::run(args),
         }
     }

@@ -8,7 +8,7 @@ use stratum_cluster::run_folder::RunFolder;
 use stratum_job::{Job, Launcher};
 use stratum_model::Model;
 use stratum_planner::{Description, Hardware, Prediction, Resources};
-use stratum_submit::check_machines;
+use stratum_submit::{check_machines, sampled};
 use stratum_supply::Need;
 
 use crate::output::print;
@@ -88,6 +88,7 @@ fn with_data(job: &Job) -> Result<Prediction> {
     let dataset = stratum_supply::open(&job.dataset, need)?;
     dataset.check_seal(job.dataset_seal.as_deref(), &job.dataset)?;
     let model = Model::for_job(job, dataset.meta())?;
+    let sampled_steps_bytes = sampled::plan_memory(job, &model, dataset.meta(), Some(&dataset))?;
     let folder = RunFolder(job.run.clone());
     let run_disk = folder.disk(job.cluster.launcher)?;
     let mut resources = if job.cluster.launcher == Launcher::Local {
@@ -98,16 +99,20 @@ fn with_data(job: &Job) -> Result<Prediction> {
     };
     // It is for `stratum train` to refuse a folder that cannot be read.
     resources.needs_third_holders = folder.subject().ok().flatten().is_none_or(|it| it.needs_third_holders);
-    if !need.has_edges(dataset.meta()) {
+    let prediction = if need.has_edges(dataset.meta()) {
+        stratum_planner::plan(job, &model, &dataset, &resources)?.prediction
+    } else {
         say(
             "This is estimated from the dataset's summary. `stratum train` has its machines count every edge first.",
         );
-        return stratum_planner::estimate(job, &model, &dataset, &resources);
-    }
-    Ok(stratum_planner::plan(job, &model, &dataset, &resources)?.prediction)
+        stratum_planner::estimate(job, &model, &dataset, &resources)?
+    };
+    Ok(Prediction { sampled_steps_bytes, ..prediction })
 }
 
 fn without_data(job: &Job, graph: &Description) -> Result<Prediction> {
     let model = Model::for_graph(&job.model, &graph.meta())?;
-    stratum_planner::imagine(job, &model, graph, &Resources::imagined(job, Hardware::probe(&job.run)?))
+    let sampled_steps_bytes = sampled::plan_memory(job, &model, &graph.meta(), None)?;
+    let resources = Resources::imagined(job, Hardware::probe(&job.run)?);
+    Ok(Prediction { sampled_steps_bytes, ..stratum_planner::imagine(job, &model, graph, &resources)? })
 }

@@ -30,7 +30,13 @@ pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     let progress = Progress::new(&job.training)?;
     let from = args.from.as_deref().map(|old| (old, args.epoch.unwrap_or_default()));
-    let commit_log = stratum_submit::train_alone(&job, &args.run, from, |record| progress.saved(record))?;
+    let commit_log = stratum_submit::train_alone(
+        &job,
+        &args.run,
+        from,
+        |record| progress.saved(record),
+        |steps| progress.sampled(steps),
+    )?;
     progress.finish(&commit_log);
     Ok(())
 }

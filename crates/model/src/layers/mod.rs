@@ -114,6 +114,7 @@ impl Model {
                 "[training] patience watches the validation vertices: import the dataset with a `val_mask`"
             );
         }
+        crate::sampled::check(&model, &job.training, meta)?;
         Objective::new(meta.labels, &job.training)?;
         Links::new(&model, meta, &job.training)?;
         Optimizer::new(&job.optimizer, &model, job.training.batches_per_epoch)?;

@@ -87,11 +87,8 @@ impl Reference<'_> {
     pub(super) fn send_messages(&self, out: &mut [f32], plain: Plain, inputs: &[&[f32]]) -> Result<()> {
         let (width, targets) = (out.len() / self.vertices.len(), inputs.get(1).copied().unwrap_or_default());
         self.fill_tiles(out, |tile, out| {
-            let mut lists = TileEdges::default();
-            self.dataset.read_edges(tile, plain.formula.edges.direction(), &mut lists)?;
-            for ((row, vertex), out) in
-                self.dataset.meta().tile_range(tile).enumerate().zip(out.chunks_mut(width))
-            {
+            let lists = self.edges(tile, plain.formula.edges.direction())?;
+            for ((row, vertex), out) in self.tile_range(tile).enumerate().zip(out.chunks_mut(width)) {
                 let followed = lists.span(row).filter(|&at| plain.formula.follows(&lists, at, vertex));
                 let edges = Vec::from_iter(followed.map(|at| Edge {
                     at,
@@ -126,8 +123,8 @@ impl Reference<'_> {
         let (sums, targets) = (Mutex::new(sums), inputs.get(2).copied().unwrap_or_default());
         let width = out.len() / self.vertices.len();
         self.fill_tiles(out, |tile, out| {
-            let (mut lists, first) = (TileEdges::default(), self.dataset.meta().tile_range(tile).start);
-            self.dataset.read_edges(tile, formula.edges.back().direction(), &mut lists)?;
+            let (lists, first) =
+                (self.edges(tile, formula.edges.back().direction())?, self.tile_range(tile).start);
             let add_share = &mut |param: crate::Param, first: usize, share: &[f32]| {
                 formula.add_piece(&mut lock(&sums)[param.0][first / BLOCK_SUMS..], share)
             };

@@ -4,8 +4,11 @@
 
 mod formulas;
 mod links;
+pub mod sampled;
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,13 +16,15 @@ use anyhow::Result;
 use bytemuck::Zeroable;
 use rayon::prelude::*;
 use stratum_base::{TileId, lock};
-use stratum_graph::{Dataset, Likeness, Meta, TileEdges, Vertex};
+use stratum_graph::sampler::Subgraph;
+use stratum_graph::{Dataset, Direction, Likeness, Meta, TileEdges, Vertex};
 use stratum_job::{Job, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Scale, round};
 use stratum_kernels::quantized::{Bits, errors};
 use stratum_kernels::{entries, maximum};
 
+use self::sampled::Sample;
 use crate::curves::{Curves, Key};
 use crate::links::Links;
 use crate::means::{self, Means};
@@ -32,7 +37,11 @@ use crate::{Model, Objective, Optimizer, Packed, Scores, State, Tape, Weights, d
 /// A training run on one machine.
 pub struct Reference<'a> {
     dataset: &'a Dataset,
+    sample: Option<Sample>,
+    /// Those of the sample, if there is one.
     vertices: Vec<Vertex>,
+    /// A sample's matrices that are free again, by width. Fresh memory would cost as much as the arithmetic on it.
+    spare: Mutex<BTreeMap<usize, Vec<Vec<f32>>>>,
     model: &'a Model,
     tape: Tape,
     rounding: Rounding,
@@ -59,19 +68,28 @@ struct Outcome {
 impl<'a> Reference<'a> {
     /// Starts at epoch 0.
     pub fn new(dataset: &'a Dataset, model: &'a Model, job: &Job) -> Result<Self> {
+        let mut vertices = vec![Vertex::default(); dataset.meta().vertices as usize];
+        dataset.read_vertices(0..vertices.len() as u32, &mut vertices)?;
+        let mut this = Self { vertices, ..Self::without_vertices(dataset, model, job)? };
+        this.find_masses().map(|()| this)
+    }
+
+    fn without_vertices(dataset: &'a Dataset, model: &'a Model, job: &Job) -> Result<Self> {
         let (training, meta) = (job.training.clone(), dataset.meta());
-        let mut vertices = vec![Vertex::default(); meta.vertices as usize];
-        dataset.read_vertices(0..meta.vertices as u32, &mut vertices)?;
         let objective = Objective::new(meta.labels, &training)?.for_model(model);
         let optimizer = Optimizer::new(&job.optimizer, model, training.batches_per_epoch)?;
         let tape = Tape::for_job(model, &training, meta.labels);
         let state = shard::initial_state(model, job)?.in_parallel();
-        let likeness = Likeness::of(dataset)?;
-        let links = Links::new(model, meta, &training)?.map(|it| it.knowing(Some(&likeness)));
+        let links = match Links::new(model, meta, &training)? {
+            Some(links) => Some(links.knowing(Some(&Likeness::of(dataset)?))),
+            None => None,
+        };
         let rounding = Rounding::of(&tape, 0..model.layers());
-        let mut this = Self {
+        Ok(Self {
             dataset,
-            vertices,
+            sample: None,
+            vertices: Vec::new(),
+            spare: Mutex::default(),
             model,
             tape,
             rounding,
@@ -81,13 +99,15 @@ impl<'a> Reference<'a> {
             training,
             state,
             last_step: Default::default(),
-        };
+        })
+    }
 
-        let blocks = binned::blocks_for(this.training.batches_per_epoch as usize);
+    fn find_masses(&mut self) -> Result<()> {
+        let blocks = binned::blocks_for(self.training.batches_per_epoch as usize);
         let masses =
-            this.sum_tiles(blocks, |tile, sums| this.objective.add_masses(&this.rows(tile), sums))?;
-        this.objective.set_masses(&masses);
-        Ok(this)
+            self.sum_tiles(blocks, |tile, sums| self.objective.add_masses(&self.rows(tile), sums))?;
+        self.objective.set_masses(&masses);
+        Ok(())
     }
 
     /// Trains on however harmful its rounding is, for those who want only the bits.
@@ -206,7 +226,7 @@ impl<'a> Reference<'a> {
                 convert(&values[input.0], nodes[input.0].width, from, to)
             }));
             let inputs = |tile| Vec::from_iter(operands.iter().map(|operand| self.part(operand, tile)));
-            let mut out = vec![0.0; self.vertices.len() * node.width];
+            let mut out = self.matrix(node.width);
             if let Some(param) = node.op.gradient_of() {
                 let blocks = node.blocks(sums[param.0].len());
                 let more = self.sum_tiles(blocks.len(), |tile, sums| {
@@ -218,6 +238,7 @@ impl<'a> Reference<'a> {
                 })?;
                 binned::merge(&mut sums[param.0][blocks], &more);
             } else if let Some(formula) = node.op.formula() {
+                out.fill(0.0);
                 packed.fill(model, weights, [node]);
                 let (bound, whole) = (
                     formulas::Plain { formula, weights, packed: &packed },
@@ -264,6 +285,12 @@ impl<'a> Reference<'a> {
                     &mut out,
                     relations,
                 )?);
+            } else if node.op == Op::TypeCounts {
+                self.fill_tiles(&mut out, |tile, out| {
+                    let lists = self.edges(tile, Direction::In)?;
+                    rows::count_types(out, &lists, 0..lists.offsets.len() - 1);
+                    Ok(())
+                })?;
             } else if node.op == Op::Mean {
                 let sums = self.sum_tiles(node.width, |tile, sums| {
                     means::add_tile(sums, inputs(tile)[0])?;
@@ -289,16 +316,33 @@ impl<'a> Reference<'a> {
                 }
             });
             for input in node.inputs.iter().filter(|input| last_use[input.0] == at && input.0 != output) {
-                values[input.0] = Vec::new();
+                self.free(std::mem::take(&mut values[input.0]));
             }
         }
+        let outputs = values.swap_remove(output);
+        values.into_iter().for_each(|matrix| self.free(matrix));
         for (param, _) in model.replicated_of(0..model.layers()) {
             gradient.finish_gradient(param, &sums[param.0]);
         }
         if batch.is_some() {
             means::track(&mut gradient, model, &means);
         }
-        Ok(Outcome { outputs: values.swap_remove(output), gradient, pairs_loss, measured })
+        Ok(Outcome { outputs, gradient, pairs_loss, measured })
+    }
+
+    /// A matrix to be overwritten. It has zeros, unless it is a sample's.
+    fn matrix(&self, width: usize) -> Vec<f32> {
+        let Some(sample) = &self.sample else { return vec![0.0; self.vertices.len() * width] };
+        let spare = lock(&self.spare).get_mut(&width).and_then(Vec::pop);
+        let mut matrix = spare.unwrap_or_else(|| Vec::with_capacity(sample.most_rows * width));
+        matrix.resize(self.vertices.len() * width, 0.0);
+        matrix
+    }
+
+    fn free(&self, matrix: Vec<f32>) {
+        if self.sample.is_some() && !matrix.is_empty() {
+            lock(&self.spare).entry(matrix.len() / self.vertices.len()).or_default().push(matrix);
+        }
     }
 
     /// Shows a batch's `matrix` to the gauge that reads that value in that type, if any does.
@@ -327,6 +371,9 @@ impl<'a> Reference<'a> {
             entries::peaks(peaks, self.part(x, tile));
             Ok(())
         })?;
+        if self.sample.is_some() && edges.are_plain() && !edges.loops.are_all() {
+            return self.aggregate_quickly(out, x, &peaks, edges);
+        }
         self.fill_from_neighbours(out, edges, |_, terms, out| {
             let scales = terms.iter().map(|&(u, weight)| Scale::holding(peaks[u as usize] * weight));
             let (scale, mut sums) = (scales.max().unwrap_or_default(), vec![0; out.len()]);
@@ -434,9 +481,8 @@ impl<'a> Reference<'a> {
     ) -> Result<()> {
         let width = out.len() / self.vertices.len();
         self.fill_tiles(out, |tile, out| {
-            let mut lists = TileEdges::default();
-            self.dataset.read_edges(tile, edges.direction(), &mut lists)?;
-            let rows = self.dataset.meta().tile_range(tile).zip(out.chunks_mut(width));
+            let lists = self.edges(tile, edges.direction())?;
+            let rows = self.tile_range(tile).zip(out.chunks_mut(width));
             for ((vertex, out), ends) in rows.zip(lists.offsets.windows(2)) {
                 let terms: Vec<(u32, f32)> = (ends[0] as usize..ends[1] as usize)
                     .filter(|&e| {
@@ -459,18 +505,41 @@ impl<'a> Reference<'a> {
     }
 
     fn rows(&self, tile: TileId) -> Rows<'_> {
-        let stored = Stored::Tile(self.dataset.meta().tile_range(tile));
+        let stored = match &self.sample {
+            Some(Sample { graph, .. }) => Stored::Memory {
+                features: self.part(&graph.features, tile),
+                labels: self.part(&graph.labels, tile),
+            },
+            None => Stored::Tile(self.tile_range(tile)),
+        };
         Rows { dataset: self.dataset, stored, vertices: self.part(&self.vertices, tile) }
     }
 
+    fn edges(&self, tile: TileId, direction: Direction) -> Result<Cow<'_, TileEdges>> {
+        if let Some(sample) = &self.sample {
+            return Ok(Cow::Borrowed(&sample.graph.tiles(direction)[tile.index()]));
+        }
+        let mut lists = TileEdges::default();
+        self.dataset.read_edges(tile, direction, &mut lists).map(|()| Cow::Owned(lists))
+    }
+
+    fn tile_rows(&self) -> usize {
+        if self.sample.is_some() { Subgraph::TILE_ROWS } else { self.dataset.meta().tile_rows }
+    }
+
+    fn tile_range(&self, tile: TileId) -> Range<u32> {
+        let first = tile.index() * self.tile_rows();
+        first as u32..self.vertices.len().min(first + self.tile_rows()) as u32
+    }
+
     fn part<'m, T>(&self, matrix: &'m [T], tile: TileId) -> &'m [T] {
-        let (ids, width) = (self.dataset.meta().tile_range(tile), matrix.len() / self.vertices.len());
+        let (ids, width) = (self.tile_range(tile), matrix.len() / self.vertices.len());
         &matrix[ids.start as usize * width..ids.end as usize * width]
     }
 
-    /// Waking threads for fewer rows than this costs more than they save.
+    /// Waking threads for fewer rows than this costs more than they save. Between a sample's operations they do not sleep.
     fn tiles_a_task(&self) -> usize {
-        512 / self.dataset.meta().tile_rows
+        if self.sample.is_some() { 1 } else { 512 / self.tile_rows() }
     }
 
     fn fill_tiles(
@@ -478,7 +547,7 @@ impl<'a> Reference<'a> {
         matrix: &mut [f32],
         fill: impl Fn(TileId, &mut [f32]) -> Result<()> + Sync,
     ) -> Result<()> {
-        let tile_entries = matrix.len() / self.vertices.len() * self.dataset.meta().tile_rows;
+        let tile_entries = matrix.len() / self.vertices.len() * self.tile_rows();
         matrix
             .par_chunks_mut(tile_entries)
             .with_min_len(self.tiles_a_task())
@@ -492,7 +561,7 @@ impl<'a> Reference<'a> {
         add: impl Fn(TileId, &mut [Block]) -> Result<()> + Sync,
     ) -> Result<Vec<Block>> {
         let empty = || vec![Block::zeroed(); blocks];
-        (0..self.dataset.meta().tiles())
+        (0..self.vertices.len().div_ceil(self.tile_rows()) as u32)
             .into_par_iter()
             .with_min_len(self.tiles_a_task().max(4))
             .try_fold(empty, |mut sums, tile| add(TileId(tile), &mut sums).map(|()| sums))

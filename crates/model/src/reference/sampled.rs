@@ -1,0 +1,229 @@
+//! Sampled steps: the reference, run on one small subgraph after another, makes epoch 0.
+//!
+//! They take the job's optimizer at a pace of their own, and leave only weights behind. They are in float32 and never
+//! stale, whatever the exact epochs are.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use stratum_base::{Diverged, bad_input};
+use stratum_graph::Meta;
+use stratum_graph::sampler::{Sampler, Source, Subgraph};
+use stratum_job::{Job, OptimizerKind, OptimizerSpec, ParamGroup, TrainingSpec};
+use stratum_kernels::binned::{self, Block};
+use stratum_kernels::neighbours::{NARROW_TERMS, Scale, Sources, add_to_wide};
+
+use super::{Reference, last_uses};
+use crate::ops::{Edges, Loops};
+use crate::{Model, Optimizer, State, Tape, shard};
+
+/// The learning rate rises over so many steps, and falls to zero over this last share of them.
+const WARMUP_STEPS: f64 = 5.0;
+const FALLING_SHARE: f64 = 0.7;
+
+/// SOAP refreshes its bases no more often than this, as that takes about as long as a step.
+const REFRESH_STEPS: u64 = 10;
+
+/// Refuses what sampled steps cannot train.
+pub fn check(model: &Model, training: &TrainingSpec, meta: &Meta) -> Result<()> {
+    if training.sampled_steps == 0 {
+        return Ok(());
+    }
+    if meta.pairs.is_some() {
+        bad_input!(
+            "[training] sampled_steps cannot learn from pairs, which this dataset predicts: leave it out"
+        );
+    }
+    if let Some(table) = model.tables().first() {
+        bad_input!(
+            "[training] sampled_steps cannot train learned embeddings, and the model has {}: leave it out",
+            model.parameters[table.0].name
+        );
+    }
+    Ok(())
+}
+
+/// Takes the job's sampled steps on all cores, and returns the state of epoch 0. After each, `go_on` is told how many
+/// are done, and the loss on the last one's subgraph.
+pub fn take(
+    source: Source,
+    model: &Model,
+    job: &Job,
+    mut go_on: impl FnMut(u64, f64) -> Result<()> + Send,
+) -> Result<State> {
+    let (steps, rows, own) = (job.training.sampled_steps, job.training.sampled_rows(), for_steps(job));
+    // A thread of the pool hands work to the others far sooner than one outside it.
+    rayon::scope(|_| {
+        let (sampler, at_once) = (
+            Sampler::new(source, job.training.seed, rows)?,
+            Sampler::steps_at_once(source.dataset.meta(), rows),
+        );
+        let mut reference = Reference::without_vertices(source.dataset, model, &own)?;
+        for first in (0..steps).step_by(at_once as usize) {
+            for (step, subgraph) in (first..).zip(sampler.draw(first..steps.min(first + at_once))?) {
+                reference.optimizer = Optimizer::new(&paced(&own.optimizer, step, steps), model, 1)?;
+                let loss = reference.train_on(subgraph, rows).map_err(|error| in_step(error, step + 1))?;
+                go_on(step + 1, loss)?;
+            }
+        }
+        let weights = reference.state.weights(steps)?.clone();
+        drop(reference);
+        Ok(shard::initial_state(model, job)?.starting_from(model, &weights))
+    })
+}
+
+/// The most memory that [`take`] needs on so many `threads`, if no tile's edges take more than `tile_bytes`.
+pub fn memory_bytes(model: &Model, job: &Job, meta: &Meta, tile_bytes: u64, threads: u64) -> u64 {
+    let (own, rows) = (for_steps(job), job.training.sampled_rows());
+    let steps = Sampler::steps_at_once(meta, rows).min(job.training.sampled_steps);
+    let (nodes, most_rows) =
+        (Tape::for_job(model, &own.training, meta.labels).nodes, Sampler::most_rows(meta, rows));
+
+    // A matrix that is no longer needed is kept for the next of its width. The outputs are held to the end.
+    let (mut widths, last_use) = (BTreeMap::<usize, [u64; 2]>::new(), last_uses(&nodes));
+    for (at, node) in nodes.iter().enumerate() {
+        let [held, most] = widths.entry(node.width).or_default();
+        (*held, *most) = (*held + 1, (*held + 1).max(*most));
+        let inputs = std::collections::BTreeSet::from_iter(node.inputs.iter().map(|input| input.0));
+        for input in inputs.into_iter().filter(|&it| last_use[it] == at && it != model.output().0) {
+            widths.entry(nodes[input].width).or_default()[0] -= 1;
+        }
+    }
+    let matrices = 4 * most_rows as u64 * widths.iter().map(|(&width, it)| width as u64 * it[1]).sum::<u64>();
+
+    let entries = || model.parameters.iter().map(|it| it.entries());
+    let summed = |entries: usize| (4 * entries + binned::blocks_for(entries) * size_of::<Block>()) as u64;
+    let preconditioners = Optimizer::preconditioners(&job.optimizer, model, 0..model.layers());
+    let state_words = State::sets(&job.optimizer, job.training.staleness) * entries().sum::<usize>() as u64
+        + preconditioners.iter().map(|it| it.1 as u64).sum::<u64>();
+    // Each thread has sums of its own, its optimizer's buffers, and the messages to one vertex.
+    let on_edges = nodes.iter().filter(|it| it.op.crosses_edges()).map(|it| it.width).max().unwrap_or(0);
+    let buffers = Optimizer::buffer_bytes(&job.optimizer, model, 0..model.layers()).iter().sum::<u64>();
+    let of_thread = 3 * summed(entries().max().unwrap_or(0)) + buffers + 8 * (most_rows * on_edges) as u64;
+
+    let sampler = Sampler::memory_bytes(meta, rows, steps, tile_bytes);
+    sampler + matrices + 4 * state_words + entries().map(summed).sum::<u64>() + threads * of_thread
+}
+
+/// The job whose epochs are the steps.
+fn for_steps(job: &Job) -> Job {
+    let TrainingSpec { seed, ref class_weights, .. } = job.training;
+    let training = TrainingSpec { seed, class_weights: class_weights.clone(), ..TrainingSpec::default() };
+    let mut optimizer = OptimizerSpec { schedule: None, warmup_epochs: 0, ..job.optimizer.clone() };
+    optimizer.groups.iter_mut().chain(&mut optimizer.adamw).for_each(|group| group.schedule = None);
+    if optimizer.kind == OptimizerKind::Soap {
+        optimizer.precondition_frequency = Some(optimizer.precondition_frequency().max(REFRESH_STEPS));
+    }
+    Job { training, optimizer, ..job.clone() }
+}
+
+/// The optimizer of one of so many `steps`.
+fn paced(spec: &OptimizerSpec, step: u64, steps: u64) -> OptimizerSpec {
+    let falling = (steps - step) as f64 / (FALLING_SHARE * steps as f64);
+    let (share, mut spec) = (((step + 1) as f64 / WARMUP_STEPS).min(falling).min(1.0), spec.clone());
+    let own = spec.groups.iter_mut().chain(&mut spec.adamw).filter_map(|ParamGroup { lr, .. }| lr.as_mut());
+    own.chain([&mut spec.lr]).for_each(|lr| *lr *= share);
+    spec
+}
+
+/// The reference takes each step for an epoch.
+fn in_step(error: anyhow::Error, step: u64) -> anyhow::Error {
+    let Some(Diverged(text)) = error.downcast_ref() else { return error };
+    let text = text.replacen(&format!("epoch {step}"), &format!("sampled step {step}"), 1);
+    Diverged(text.replacen("the epoch was not saved", "the run has not begun", 1)).into()
+}
+
+/// The subgraph that the reference is at, in place of its dataset.
+pub(super) struct Sample {
+    pub graph: Subgraph,
+    /// Every matrix has room for so many, so that it serves the next subgraph too.
+    pub most_rows: usize,
+}
+
+impl Reference<'_> {
+    /// Takes one step on a subgraph that was drawn for so many `rows`, and returns its loss.
+    pub(super) fn train_on(&mut self, mut graph: Subgraph, rows: usize) -> Result<f64> {
+        self.vertices = std::mem::take(&mut graph.vertices);
+        self.sample = Some(Sample { graph, most_rows: Sampler::most_rows(self.dataset.meta(), rows) });
+        self.find_masses()?;
+        self.train_epoch()
+    }
+
+    /// [`Self::aggregate`] by the nodes' kernel, for edges that [`Edges::are_plain`]. The exact reference does without
+    /// it, so that it can check that kernel.
+    pub(super) fn aggregate_quickly(
+        &self,
+        out: &mut [f32],
+        x: &[f32],
+        peaks: &[f32],
+        edges: Edges,
+    ) -> Result<()> {
+        let width = out.len() / self.vertices.len();
+        self.fill_tiles(out, |tile, out| {
+            let (lists, ids) = (self.edges(tile, edges.direction())?, self.tile_range(tile));
+            let (mut list, mut spans) = (Vec::with_capacity(lists.neighbours.len() + ids.len()), Vec::new());
+            for (row, vertex) in ids.enumerate() {
+                let (start, all) = (list.len(), &lists.neighbours[lists.span(row)]);
+                match edges.loops == Loops::Keep || self.vertices[vertex as usize].self_loops == 0 {
+                    true => list.extend_from_slice(all),
+                    false => list.extend(all.iter().filter(|&&it| it != vertex)),
+                }
+                list.extend((edges.loops == Loops::One).then_some(vertex));
+                spans.push(start..list.len());
+            }
+            let (mut scales, sources) =
+                (vec![Scale::default(); spans.len()], Sources { rows: x, list: &list });
+            Scale::fit_each(&mut scales, peaks, &list, spans.iter().cloned());
+            let (mut narrow, mut wide) = (vec![0; width], vec![0; width]);
+            for ((out, span), scale) in out.chunks_mut(width).zip(spans).zip(scales) {
+                if span.len() <= NARROW_TERMS {
+                    sources.sum(&mut narrow, span, scale, None);
+                    let sums = narrow.iter().map(|&sum| sum as f32 * scale.unit());
+                    out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum);
+                    continue;
+                }
+                wide.fill(0);
+                for first in span.clone().step_by(NARROW_TERMS) {
+                    sources.sum(&mut narrow, first..span.end.min(first + NARROW_TERMS), scale, None);
+                    add_to_wide(&mut wide, &narrow);
+                }
+                out.iter_mut().zip(&wide).for_each(|(out, &sum)| *out = sum as f32 * scale.unit());
+            }
+            Ok(())
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_graph::Vertex;
+    use stratum_graph::testing::InMemoryGraph;
+
+    use super::*;
+
+    #[test]
+    fn a_subgraph_of_all_vertices_gives_the_exact_outputs_twice_over() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let dataset = InMemoryGraph::awkward(0).import(folder.path())?;
+        let source = Source { dataset: &dataset, fetch: &|_| Ok(()), labelled: Vertex::TRAIN };
+        let rows = dataset.meta().vertices as usize;
+        let whole = source.neighbourhood(&Vec::from_iter(0..rows as u32), &[], 0)?;
+        for kind in ["gcn", "gcnii", "sage"] {
+            let text = serde_json::json!({
+                "dataset": "-", "run": "-", "model": { "kind": kind, "dropout": 0.3 }, "optimizer": { "lr": 0.0 },
+            });
+            let job: Job = serde_json::from_value(text)?;
+            let model = Model::for_job(&job, dataset.meta())?;
+            let mut exact = Reference::new(&dataset, &model, &job)?;
+            let mut sampled = Reference::without_vertices(&dataset, &model, &job)?;
+            // The second step has the first one's matrices.
+            for _ in 0..2 {
+                let losses = [exact.train_epoch()?, sampled.train_on(whole.clone(), rows)?];
+                assert!((losses[0] / losses[1] - 1.0).abs() < 1e-6, "{kind}: {losses:?}");
+                assert_eq!(exact.last_step, sampled.last_step);
+                assert!(exact.predictions()? == sampled.predictions()?, "{kind}");
+            }
+        }
+        Ok(())
+    }
+}

@@ -32,17 +32,18 @@ def slowed(underway: Underway, machine: str):
     return meanwhile(follow)
 
 
-def on_three_machines(lab, **plan) -> Underway:
+def on_three_machines(lab, staleness: int = 0, **plan) -> Underway:
     dataset = lab.fresh("dataset")
     lab.stratum("generate", dataset, "--vertices=12000", "--edges=100000")
     tables = grid(3, 1, {"threads": 1} | plan, machines=3)
-    underway = Underway(lab, lab.job(dataset, model={"hidden_channels": 128}, **tables))
+    tables |= {"model": {"hidden_channels": 128}, "training": {"staleness": staleness}}
+    underway = Underway(lab, lab.job(dataset, **tables))
     underway.save_more()
     return underway
 
 
-def test_a_slow_machine_is_given_a_smaller_partition(lab):
-    underway = on_three_machines(lab)
+def test_with_staleness_a_slow_machine_is_given_a_smaller_partition_by_a_new_plan(lab):
+    underway = on_three_machines(lab, staleness=1)
     run = underway.run
 
     def is_relieved() -> bool:

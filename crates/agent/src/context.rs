@@ -78,6 +78,9 @@ pub struct AgentContext {
     /// See [`Query::Give`]. Only commands hear of it.
     pub given: Mutex<Option<stratum_protocol::Epoch>>,
     pub usage: Mutex<Vec<stratum_cluster::net::Usage>>,
+    pub amendments: Mutex<crate::amendments::Amendments>,
+    /// Held while the tiles for one are fetched.
+    pub amending: Mutex<()>,
     pub turns: Turns,
     pub backup: Mutex<Option<stratum_archive::backup::Keeper>>,
 }

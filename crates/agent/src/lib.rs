@@ -3,6 +3,7 @@
 //! The loop never waits for a disk, the network or a child. If it did, a slow machine would pass for a dead one.
 //! A [`supervisor`] keeps it alive, and the one that etcd elects also runs the [`coordinator`].
 
+mod amendments;
 mod arrival;
 mod backup;
 mod checks;
@@ -306,6 +307,7 @@ impl Loop {
         let heartbeat = self.agent.heartbeat_for_command(now);
         self.agent.on_calls(self.port_watch.serve_agent(now, &heartbeat));
         self.agent.on_large_packets(self.large_packets.are_lost(now, context, &heartbeat));
+        self.nodes.pass_on_offer();
         *lock(&context.usage) = self.nodes.usage(now);
         *lock(&context.heartbeat) = heartbeat;
         context.turns.end(turn);

@@ -7,18 +7,20 @@ use std::sync::mpsc::{self, Sender};
 use std::time::Instant;
 
 use anyhow::Result;
-use stratum_base::NodeId;
 use stratum_base::progress::{Pace, watched};
 use stratum_base::timeouts::HEARTBEAT;
+use stratum_base::{NodeId, lock};
 use stratum_cluster::arithmetic::due_check;
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::{Part, Started, Usage};
 use stratum_cluster::process::{Output, Process, background, be_nice, ignore_sigterm, itself};
-use stratum_control::{self as control, EpochDone, FaultKind, Report, Setup, Start, Task};
+use stratum_control::{self as control, Carried, EpochDone, FaultKind, Report, Setup, Start, Task};
+use stratum_plan::{AmendmentId, Plan};
 use stratum_protocol::agent::{NodeEvent, Shards, Work};
 use stratum_protocol::store::shard_path;
 use stratum_protocol::{Cause, Epoch, EpochAck, Facts, GenerationId, Goal, Scores, Time};
 
+use crate::amendments::Amendments;
 use crate::context::AgentContext;
 
 /// News about the process that was started for a node with this serial number.
@@ -27,6 +29,9 @@ pub struct Input(NodeId, u64, News);
 enum News {
     Prepared(Box<Setup>, Option<String>),
     Used(Usage),
+    Carried(Carried),
+    WantsPlan(AmendmentId),
+    Plan(Box<Plan>),
     Event(NodeEvent),
 }
 
@@ -79,7 +84,7 @@ impl Nodes {
                         super::tiles::remove_old(&self.context, &assignment, node);
                     }
                 }
-                self.running = generation;
+                self.enter(generation);
                 self.usage.clear();
                 self.context.fetcher.forget_silences();
                 let start = |node| {
@@ -100,7 +105,7 @@ impl Nodes {
                 self.tell_all(start, base);
             }
             Work::Halt => {
-                self.running = 0;
+                self.enter(0);
                 self.tell_all(|_| control::Order::Halt, Epoch::MAX);
             }
             Work::Release(epoch) => {
@@ -115,6 +120,19 @@ impl Nodes {
                 processes.for_each(|process| process.tell(&control::Order::Roll(caller, count)));
             }
             Work::Disk(_) => unreachable!("the loop does disk work itself"),
+        }
+    }
+
+    fn enter(&mut self, generation: GenerationId) {
+        let mut amendments = lock(&self.context.amendments);
+        (self.running, amendments.generation, amendments.carried) = (generation, generation, BTreeMap::new());
+    }
+
+    /// Offers the nodes an amendment, if its tiles have just come.
+    pub fn pass_on_offer(&self) {
+        if let Some((generation, id)) = lock(&self.context.amendments).due.take() {
+            let processes = self.nodes.values().flat_map(|node| &node.process);
+            processes.for_each(|process| process.tell(&control::Order::Offer(generation, id)));
         }
     }
 
@@ -147,22 +165,45 @@ impl Nodes {
     /// Returns what the protocol should hear of it. A process that has been given up on is no longer heard.
     pub fn take(&mut self, Input(id, serial, news): Input) -> Option<(NodeId, NodeEvent)> {
         let node = self.nodes.get_mut(&id).filter(|node| node.serial == serial)?;
-        let mut event = match news {
-            News::Prepared(setup, outgrown) => {
-                // A budget has some slack, so the node may run all the same. The kernel holds it to its cap.
-                node.outgrown = outgrown;
-                let spawned = self.spawn(&setup, serial);
-                spawned.map_or_else(|error| fault(None, &error), |()| NodeEvent::Alive(Pace::Waiting))
-            }
-            News::Used(usage) => {
-                self.usage.insert(id, usage);
-                return None;
-            }
-            News::Event(NodeEvent::Ready(bound)) => NodeEvent::Ready(
-                *node.address.insert(SocketAddr::new(self.context.interface.ip, bound.port())),
-            ),
-            News::Event(event) => event,
-        };
+        let mut event =
+            match news {
+                News::Prepared(setup, outgrown) => {
+                    // A budget has some slack, so the node may run all the same. The kernel holds it to its cap.
+                    node.outgrown = outgrown;
+                    let spawned = self.spawn(&setup, serial);
+                    spawned.map_or_else(|error| fault(None, &error), |()| NodeEvent::Alive(Pace::Waiting))
+                }
+                News::Used(usage) => {
+                    self.usage.insert(id, usage);
+                    return None;
+                }
+                News::Carried(carried) => {
+                    if carried.generation == self.running {
+                        lock(&self.context.amendments).carried.insert(id, carried);
+                    }
+                    return None;
+                }
+                News::WantsPlan(amendment) => {
+                    let (context, assignment) = (self.context.clone(), self.context.assignment()?);
+                    let reporter = self.reporter(id, serial);
+                    background("amend", move || {
+                        let plan = Amendments::plan(&context, &assignment, amendment);
+                        reporter.send(plan.map_or_else(
+                            |error| News::Event(fault(None, &error)),
+                            |it| News::Plan(it.into()),
+                        ))
+                    });
+                    return None;
+                }
+                News::Plan(plan) => {
+                    node.process.as_ref()?.tell(&control::Order::Plan(plan));
+                    return None;
+                }
+                News::Event(NodeEvent::Ready(bound)) => NodeEvent::Ready(
+                    *node.address.insert(SocketAddr::new(self.context.interface.ip, bound.port())),
+                ),
+                News::Event(event) => event,
+            };
         if let NodeEvent::Exited { how: told, .. }
         | NodeEvent::Failed { cause: Cause::Process, reason: told, .. } = &mut event
             && let Some(outgrown) = &self.nodes[&id].outgrown
@@ -230,6 +271,7 @@ fn set_up(
     Ok(Setup {
         node,
         plan: assignment.plan.clone(),
+        rebalances: stratum_planner::may_rebalance(job, &assignment.subject.model, &assignment.plan),
         model: assignment.subject.model.clone(),
         likeness: assignment.subject.likeness.clone(),
         optimizer: job.optimizer.clone(),
@@ -288,6 +330,8 @@ impl Listener {
                     NodeEvent::Connected(generation)
                 }
                 Ok(Report::Unheard { generation, peers }) => NodeEvent::Unheard(generation, peers),
+                Ok(Report::Carried(carried)) => return self.reporter.send(News::Carried(carried)),
+                Ok(Report::WantsPlan(amendment)) => return self.reporter.send(News::WantsPlan(amendment)),
                 Ok(Report::Epoch(done)) => {
                     let took = std::mem::replace(&mut self.epoch_began, Instant::now()).elapsed();
                     let seconds = took.as_secs_f64() / (done.skipped + 1) as f64;

@@ -39,6 +39,10 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
             let heartbeat = lock(&context.heartbeat).clone();
             json_answer(&(heartbeat, &*lock(&context.usage)))
         }
+        Query::Carried => json_answer(&Vec::from_iter(lock(&context.amendments).carried.clone())),
+        Query::Offer(offered) => bytes_answer(
+            super::amendments::take(context, *offered).and_then(|()| Ok(serde_json::to_vec(&())?)),
+        ),
         Query::Backup => json_answer(&lock(&context.backup).as_ref().map(|keeper| keeper.progress())),
         Query::Directory => {
             let assignment = context.assignment().map_or(Default::default(), |assignment| assignment.spec.id);

@@ -218,6 +218,8 @@ pub(crate) fn settle(
         given: Mutex::default(),
         saving: Mutex::default(),
         usage: Mutex::default(),
+        amendments: Mutex::default(),
+        amending: Mutex::default(),
         backup: Mutex::default(),
         stale_name,
         is_ousted: false.into(),

@@ -11,7 +11,7 @@ use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::{Ahead, Query};
 use stratum_cluster::process::background;
 use stratum_graph::partial::Unwritable;
-use stratum_plan::Stash;
+use stratum_plan::{Amendment, Stash};
 use stratum_protocol::{Machine, RunSpec};
 use stratum_supply::{Network, Request, Shares, Sources};
 
@@ -56,6 +56,32 @@ pub fn prepare(
     held.retain(|(of, partition)| *of > id || (*of == id && own.contains(partition)));
     held.insert((id, partition));
     Ok((folder.to_owned(), None))
+}
+
+/// Makes sure of the tiles that some `amendments` give to the machine of `node`, and lets go of those of any others.
+pub fn hold_more(
+    context: &AgentContext,
+    assignment: &Assignment,
+    node: NodeId,
+    amendments: &[&Amendment],
+) -> Result<()> {
+    if are_read_in_place(context, assignment) {
+        return Ok(());
+    }
+    let (own, meta) = (own_partitions(assignment, node), &assignment.subject.dataset);
+    let tiles = Vec::from_iter(BTreeSet::from_iter(amendments.iter().flat_map(|it| it.tiles_for(&own))));
+    if !tiles.is_empty() {
+        // No plan has counted them, so they take only what the slot will not need.
+        let count = tiles.len() as u64;
+        let bytes = meta.copy_bytes(count, meta.edges / u64::from(meta.tiles()) * count, 0);
+        let planned = assignment.spec.needs.iter().map(|it| it.disk_bytes).max().unwrap_or(0);
+        let free = stratum_planner::free_disk_bytes(&context.store.0.root)?;
+        let lacking = planned.saturating_sub(context.tile_cache.disk_bytes());
+        anyhow::ensure!(free >= lacking + bytes, "its disk has no room for more tiles");
+    }
+    let held = context.tile_cache.hold_more(sources(context, assignment), &shares(assignment), tiles);
+    keep_only_needed(context, assignment, node);
+    held
 }
 
 fn are_read_in_place(context: &AgentContext, assignment: &Assignment) -> bool {

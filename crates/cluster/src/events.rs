@@ -7,7 +7,7 @@ mod checksum;
 mod claims;
 mod sign;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::net::SocketAddr;
@@ -33,6 +33,19 @@ use crate::verdicts::Recomputed;
 
 /// Enough to tell a run's pace.
 const RECENT_EPOCHS: usize = 200;
+
+/// Tiles have moved between the nodes, none of which has started again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rebalanced {
+    /// The last epoch before that.
+    pub epoch: Epoch,
+    /// How many have another owner than in that epoch.
+    pub tiles: u64,
+    /// The longest that a node paused for.
+    pub seconds: f64,
+    /// Each machine's tiles from now on, over those that the plan gave it.
+    pub shares: BTreeMap<String, f64>,
+}
 
 /// A line of the log, without its time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,6 +101,7 @@ pub enum Event {
         stages: u32,
         reason: String,
     },
+    Rebalanced(Rebalanced),
     /// Some machines have begun to hold the others up.
     Slow(Slow),
     Finished {
@@ -352,6 +366,7 @@ impl LogState {
             }
             Event::Replanned { .. } => self.recent.clear(),
             Event::SampledSteps(_)
+            | Event::Rebalanced(_)
             | Event::CopyRepaired { .. }
             | Event::NotRecomputed { .. }
             | Event::Slow(_) => {}

@@ -14,15 +14,18 @@ use stratum_graph::{Likeness, Meta};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_model::Model;
 pub use stratum_model::Scores;
-use stratum_plan::Plan;
+use stratum_plan::{AmendmentId, Plan};
 
-/// All that stays the same for a node's life.
+/// What a node is started with.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Setup {
     /// Which cell of the plan this is.
     pub node: NodeId,
-    /// The plan.
+    /// The plan, which is all that may change while the node lives.
     pub plan: Plan,
+    /// Whether it may be offered amendments.
+    #[serde(default)]
+    pub rebalances: bool,
     /// The whole model.
     pub model: Model,
     /// The job's optimizer.
@@ -92,6 +95,31 @@ pub enum Order {
     Halt,
     /// This epoch is saved, so training may run [`Plan::unsaved_epochs`] beyond it.
     Saved(u64),
+    /// In this generation, the machine has the tiles for this amendment.
+    Offer(u64, AmendmentId),
+    /// Answers a [`Report::WantsPlan`].
+    Plan(Box<Plan>),
+}
+
+/// What a node's forward passes have taken since its tiles last moved, or its generation began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Carried {
+    /// The generation.
+    pub generation: u64,
+    /// The amendment in force.
+    pub amendment: AmendmentId,
+    /// The last epoch before that.
+    pub after_epoch: u64,
+    /// How long the move kept the node from its work.
+    pub pause_seconds: f64,
+    /// The epochs measured since. Of each, the last batch's forward pass counts.
+    pub epochs: u64,
+    /// The time from the move to the last of those.
+    pub seconds: f64,
+    /// What they took of its cores and its disk.
+    pub busy_seconds: f64,
+    /// How long after each exchange's start its usual link had carried its sums, in the slower direction.
+    pub late_seconds: f64,
 }
 
 /// Something that a node spent time on.
@@ -200,6 +228,10 @@ pub enum Report {
         /// All whose links have given no sign of life for [`LATE`](stratum_base::timeouts::LATE).
         peers: Vec<NodeId>,
     },
+    /// See [`Carried`].
+    Carried(Carried),
+    /// The node has let go of its tiles, and waits for the plan with this amendment.
+    WantsPlan(AmendmentId),
     /// See [`EpochDone`].
     Epoch(EpochDone),
     /// A prediction is complete.

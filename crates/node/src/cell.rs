@@ -1,6 +1,6 @@
 //! One cell of the plan: a partition's rows, a stage's layers, and everything that the budget names.
 //!
-//! It is built once and outlives generations, so recovery reloads only weights.
+//! It outlives generations, so recovery reloads only weights. It is built again only when [tiles move](crate::moving).
 
 use std::sync::Mutex;
 
@@ -12,7 +12,7 @@ use stratum_job::TrainingSpec;
 use stratum_model::links::Links;
 use stratum_model::means::Means;
 use stratum_model::{HeldRows, Objective, Optimizer, Packed, State, Tape, Weights};
-use stratum_plan::{Layout, MirrorWidths, Program, Workload};
+use stratum_plan::{AmendmentId, Layout, MirrorWidths, Plan, Program, Workload};
 
 use crate::arithmetic::{self, WRONG_ARITHMETIC};
 use crate::collective::Replicas;
@@ -35,6 +35,8 @@ use crate::workers::Workers;
 /// The part of a cell that training only reads.
 pub(crate) struct Cell {
     pub setup: Setup,
+    /// What the setup's plan has been changed by.
+    pub amendment: AmendmentId,
     pub stage: Stage,
     pub program: Program,
     pub layout: Layout,
@@ -82,7 +84,27 @@ fn cap_bytes() -> u64 {
 }
 
 impl Cell {
-    pub fn load(mut setup: Setup) -> Result<(Self, Memory)> {
+    pub fn load(setup: Setup) -> Result<(Self, Memory)> {
+        Self::build(setup, None)
+    }
+
+    /// Frees all but the weights, and builds the cell of the `plan` with this `amendment`.
+    pub fn amended(
+        self,
+        memory: Memory,
+        amendment: AmendmentId,
+        plan: impl FnOnce() -> Result<Plan>,
+    ) -> Result<(Self, Memory)> {
+        let (setup, layout) = {
+            let cell = self;
+            (cell.setup, cell.layout)
+        };
+        let state = { memory }.state;
+        let (cell, memory) = Self::build(Setup { plan: plan()?, ..setup }, Some(state))?;
+        Ok((Self { amendment, layout: cell.layout.with_links_of(&layout), ..cell }, memory))
+    }
+
+    fn build(mut setup: Setup, weights: Option<State>) -> Result<(Self, Memory)> {
         ensure!(stratum_kernels::computes_known_bits(), WRONG_ARITHMETIC);
         // The partition keeps only its own part of the list.
         let listed = std::mem::take(&mut setup.plan.listed);
@@ -122,7 +144,7 @@ impl Cell {
             },
             gradients: (0..layout.gradients).map(|_| Weights::zeros(model, layers.clone(), &held)).collect(),
             table_checksum: 0,
-            state: state(Weights::zeros, held),
+            state: weights.unwrap_or_else(|| state(Weights::zeros, held)),
             objective: Objective::new(meta.labels, training)?.for_model(model),
             sums: Sums::new(model, layers.clone(), &layout)?,
             means: Guarded::new(Means::new()),
@@ -143,8 +165,22 @@ impl Cell {
         let (pool, workers) = (Pool::new(&layout, &part, threads)?, Workers::new(&layout, threads)?);
         let references = Mutex::new(References::new(&layout)?);
         let twins = (program.clone(), optimizer.clone(), training.clone());
+        let amendment = AmendmentId::NONE;
         Ok((
-            Self { setup, stage, program, layout, optimizer, part, workers, pool, spill, references, twins },
+            Self {
+                setup,
+                amendment,
+                stage,
+                program,
+                layout,
+                optimizer,
+                part,
+                workers,
+                pool,
+                spill,
+                references,
+                twins,
+            },
             memory,
         ))
     }
@@ -163,7 +199,6 @@ impl Cell {
         if plan.racks.relays() {
             self.part.meet_relays(replicas, plan)?;
         }
-        mesh.widen_windows(self);
         // Like the tiles, they are part of no epoch.
         mesh.move_bytes_sent(&mut Default::default());
         self.workers.take_link_wait();
@@ -189,11 +224,11 @@ impl Cell {
         self.workers.run(generation, usize::MAX, |_| arithmetic::test())
     }
 
-    /// Checks all that a failed generation was using, and would have checked later.
+    /// Checks all that would have been checked later, before it is given up: when tiles move, or a generation fails.
     ///
     /// A flipped bit can make a number overflow on another node first. Without this, the learning rate would
     /// get the blame, and the bad machine none.
-    pub fn verify_after_failure(&self, memory: &Memory) -> Result<()> {
+    pub fn verify_all(&self, memory: &Memory) -> Result<()> {
         memory.state.verify(&self.setup.model)?;
         memory.mirror_rows.state.verify(&self.setup.model)?;
         memory.packed.verify()?;

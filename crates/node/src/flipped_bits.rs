@@ -76,6 +76,7 @@ pub(crate) fn cell_on(
     };
     let state = shard::initial_state(&model, &job)?;
     let (cell, mut memory) = Cell::load(Setup {
+        rebalances: false,
         node: NodeId(0),
         plan,
         model,
@@ -190,8 +191,8 @@ fn an_overflow_that_a_flipped_bit_caused_is_traced_to_it() -> Result<()> {
     matrix.sides().iter_mut().for_each(|side| side.fill_and_seal(1, |_, row| row.fill(1.0)));
     (matrix.rows[0], matrix.unchecked) = (f32::INFINITY, true);
     drop(matrix);
-    assert!(cell.verify_after_failure(&memory).unwrap_err().is::<Corrupt>());
-    cell.verify_after_failure(&memory)
+    assert!(cell.verify_all(&memory).unwrap_err().is::<Corrupt>());
+    cell.verify_all(&memory)
 }
 
 #[test]
@@ -263,7 +264,7 @@ fn gradient(cell: &Cell, memory: &mut Memory) -> Option<Vec<u8>> {
     cell.workers.each().for_each(|mut it| it.has_sums = false);
     memory.sums.clear_gradients();
     let outcome = run_flipping(cell, memory, &generation, usize::MAX, |bits| bits);
-    let _ = cell.verify_after_failure(memory);
+    let _ = cell.verify_all(memory);
     let params = Vec::from_iter(cell.setup.model.replicated_of(0..cell.setup.model.layers()).map(|it| it.0));
     let sums = params
         .into_iter()

@@ -12,6 +12,7 @@ use anyhow::{Result, ensure};
 use stratum_base::timeouts::{LATE, POLL};
 use stratum_base::{Corrupt, Diverged, NodeId, lock};
 use stratum_control::{FaultKind, Report};
+use stratum_plan::AmendmentId;
 use stratum_wire::{Channel, Mark};
 
 /// What came from a node has failed a check.
@@ -87,6 +88,8 @@ pub(crate) struct Generation {
     pub reporter: Reporter,
     /// The last saved epoch.
     pub saved: Counter,
+    /// The amendment that the agent has last offered.
+    pub offered: Mutex<AmendmentId>,
     over: AtomicBool,
     links: Mutex<Vec<Arc<Channel>>>,
     /// The peers that the agent was last told are not heard.
@@ -95,8 +98,8 @@ pub(crate) struct Generation {
 
 impl Generation {
     pub fn new(number: u64, reporter: Reporter) -> Self {
-        let (saved, over, links, unheard) = Default::default();
-        Self { number, flows: AtomicU64::new(0), reporter, saved, over, links, unheard }
+        let (saved, offered, over, links, unheard) = Default::default();
+        Self { number, flows: AtomicU64::new(0), reporter, saved, offered, over, links, unheard }
     }
 
     pub fn check(&self) -> Result<()> {

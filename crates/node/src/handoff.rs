@@ -209,6 +209,20 @@ impl StageLinks {
         self.mesh.next.as_ref().map_or(Ok(()), |peer| carry_note(note, |frame| peer.send(tag, frame)))
     }
 
+    /// Sends one word, if there is a stage that way, and no hand-off will cross it.
+    pub fn send_word(&mut self, flow: Flow, tag: u64, word: u64) -> Result<()> {
+        self.finish()?;
+        flow.receiver(&self.mesh).map_or(Ok(()), |peer| peer.send(tag, bytes_of(&[word, !word])))
+    }
+
+    /// Waits for such a word, if there is a stage to send one.
+    pub fn receive_word(&mut self, flow: Flow, tag: u64) -> Result<Option<u64>> {
+        self.finish()?;
+        let (Some(peer), mut words) = (flow.sender(&self.mesh), [0u64; 2]) else { return Ok(None) };
+        peer.receive(tag, bytes_of_mut(&mut words))?;
+        ensure_intact(words[0] == !words[1], "a word between stages").map(|()| Some(words[0]))
+    }
+
     /// Waits for a hand-off's note. With no stage to send one, `note` stays as it is.
     pub fn receive_note(&mut self, flow: Flow, tag: u64, note: &mut Note) -> Result<()> {
         // The last hand-off may be reading its answers from the same link.

@@ -21,6 +21,7 @@ mod fusing;
 mod generation;
 mod handoff;
 mod mesh;
+mod moving;
 mod parking;
 mod part;
 mod pass;

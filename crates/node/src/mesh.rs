@@ -38,6 +38,8 @@ pub(crate) struct Peer {
     pub leaves_host: bool,
     pub link: Arc<Channel>,
     bytes_sent: AtomicU64,
+    /// The microseconds from each flow's start until the peer's last partial sum or exponent, added up.
+    pub late_us: AtomicU64,
 }
 
 impl Peer {
@@ -169,7 +171,8 @@ impl Mesh {
                 if leaves_host {
                     link.allow_unread(cell.layout.unread_bytes + more);
                 }
-                Peer { machine, is_remote, leaves_host, link: Arc::new(link), bytes_sent: AtomicU64::new(0) }
+                let (bytes_sent, late_us) = Default::default();
+                Peer { machine, is_remote, leaves_host, link: Arc::new(link), bytes_sent, late_us }
             })
         };
         let beside =
@@ -225,6 +228,12 @@ impl Mesh {
 
     fn peers(&self) -> impl Iterator<Item = &Peer> {
         self.replicas.iter().chain([&self.previous, &self.next]).flatten()
+    }
+
+    /// Each replica's [lateness](Peer::late_us) since the last call.
+    pub fn take_lateness(&self) -> Vec<u64> {
+        let take = |peer: &Peer| peer.late_us.swap(0, Ordering::Relaxed);
+        self.replicas.iter().map(|replica| replica.as_ref().map_or(0, take)).collect()
     }
 
     /// Adds to `bytes` what has been sent to each machine since the last call.

@@ -1,4 +1,4 @@
-//! A node's life: load once, then work one generation after another as the agent orders.
+//! A node's life: load, and then work one generation after another as the agent orders.
 
 use std::io::{self, BufRead, Write};
 use std::sync::{Arc, Mutex, Weak, mpsc};
@@ -9,13 +9,13 @@ use stratum_base::timeouts::{HEARTBEAT, POLL};
 use stratum_base::{lock, progress};
 use stratum_control::{Order, Report, SELECTION_FILE, Setup, Start};
 use stratum_model::shard::Selection;
-use stratum_plan::STACK_BYTES;
+use stratum_plan::{AmendmentId, STACK_BYTES};
 use stratum_wire::{Credentials, Listener};
 
 use crate::cell::{Cell, Memory};
 use crate::generation::{Generation, Reporter};
 use crate::mesh::Mesh;
-use crate::stage;
+use crate::stage::{self, Outset};
 
 type Current = Mutex<Option<Arc<Generation>>>;
 
@@ -52,39 +52,70 @@ pub fn serve(
     orders.read_line(&mut line)?;
     let setup: Setup = serde_json::from_str(&line).context("the first line is not a setup")?;
     drop(line);
-    let (starts, started) = mpsc::channel();
+    let ((starts, started), (plans, planned)) = (mpsc::channel(), mpsc::channel());
     let replies = reporter.clone();
     thread("orders").spawn(move || {
         let orders = orders.lines().map_while(|line| serde_json::from_str(&line.ok()?).ok());
         orders.chain([Order::Halt]).for_each(|order| match order {
             Order::Roll(caller, count) => drop(rolls.send((caller, count))),
+            Order::Plan(plan) => drop(plans.send(*plan)),
             order => obey(order, &current, &replies, &starts),
         });
         orphaned();
     })?;
 
-    let (listener, (mut cell, mut memory)) = load(setup).inspect_err(|error| reporter.fault(None, error))?;
+    let (listener, mut loaded) = load(setup).inspect_err(|error| reporter.fault(None, error))?;
+    let (cell, memory) = &loaded;
     if !cell.setup.model.tables().is_empty() {
         let states = [&memory.state, &memory.mirror_rows.state];
         Selection::write(&cell.setup.outbox.join(SELECTION_FILE), &cell.setup.model, states)
             .inspect_err(|error| reporter.fault(None, error))?;
     }
     reporter.send(&Report::Ready(listener.local_addr()));
+    let amended = |(cell, memory): (Cell, Memory), amendment| {
+        if cell.amendment == amendment {
+            return Ok((cell, memory));
+        }
+        let ask = || {
+            reporter.send(&Report::WantsPlan(amendment));
+            planned.recv().context("the agent has gone")
+        };
+        cell.amended(memory, amendment, ask).inspect_err(|error| reporter.fault(None, error))
+    };
     for (start, generation) in started {
-        let outcome = Mesh::open(&cell, &listener, &start, &generation).map(|(mesh, links)| {
-            let mesh = Arc::new(mesh);
-            mesh.wait_until_connected();
-            generation
-                .check()
-                .and_then(|()| cell.swap_edges(&mesh, &generation))
-                .and_then(|()| stage::work(&cell, &mut memory, &mesh, &generation, &start))
-                .unwrap_or_else(|error| generation.fail(&error));
-            // Peers may still be reading when the task is done, so the links stay open until the generation ends.
-            links.join().expect("a panic ends the process");
-        });
-        outcome.unwrap_or_else(|error| generation.fail(&error));
+        let opened = Mesh::open(&loaded.0, &listener, &start, &generation);
+        let Ok((mesh, links)) = opened.inspect_err(|error| generation.fail(error)) else { continue };
+        let mesh = Arc::new(mesh);
+        // Its links give signs of life meanwhile.
+        loaded = amended(loaded, AmendmentId::NONE)?;
+        mesh.wait_until_connected();
+        let mut outcome = begin(&mut loaded, &mesh, &generation, &start);
+        while let Ok(Some(outset)) = outcome {
+            loaded = amended(loaded, outset.amendment)?;
+            let (cell, memory) = &mut loaded;
+            let swapped = cell.swap_edges(&mesh, &generation);
+            outcome = swapped.and_then(|()| stage::work(cell, memory, &mesh, &generation, (&start, outset)));
+        }
+        outcome.inspect_err(|error| generation.fail(error)).ok();
+        // Peers may still be reading when the task is done, so the links stay open until the generation ends.
+        links.join().expect("a panic ends the process");
     }
     Ok(())
+}
+
+/// Begins a generation's work, once its links are made.
+fn begin(
+    (cell, memory): &mut (Cell, Memory),
+    mesh: &Arc<Mesh>,
+    generation: &Arc<Generation>,
+    start: &Start,
+) -> Result<Option<Outset>> {
+    generation.check()?;
+    cell.swap_edges(mesh, generation)?;
+    mesh.widen_windows(cell);
+    stage::load_weights(cell, memory, start)?;
+    generation.reporter.send(&Report::Running { generation: generation.number });
+    stage::work(cell, memory, mesh, generation, (start, Outset::of(start)))
 }
 
 fn load(setup: Setup) -> Result<(Arc<Listener>, (Cell, Memory))> {
@@ -105,6 +136,9 @@ fn obey(
     let mut current = lock(current);
     if let Order::Saved(epoch) = order {
         return current.iter().for_each(|generation| generation.saved.raise(epoch));
+    }
+    if let Order::Offer(number, amendment) = order {
+        return current.iter().filter(|it| it.number == number).for_each(|it| *lock(&it.offered) = amendment);
     }
     current.take().inspect(|generation| generation.end());
     if let Order::Start(start) = order {

@@ -3,21 +3,23 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use stratum_base::{Diverged, Stage, peak_resident_bytes, progress};
+use stratum_base::{Diverged, Stage, lock, peak_resident_bytes, progress};
 use stratum_control::{EpochDone, Report, Setup, Shard, Start, Task};
 use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::rounding::Harm;
 use stratum_model::{Scores, diverged, rounds_results, shard};
-use stratum_plan::{Action, epochs_in_flight, schedule};
+use stratum_plan::{Action, AmendmentId, epochs_in_flight, schedule};
 
 use crate::cell::{Cell, Memory};
 use crate::collective::{Replicas, add_twice, check_sums};
 use crate::generation::Generation;
 use crate::handoff::{Flow, Note, StageLinks};
 use crate::mesh::Mesh;
+use crate::moving::{self, Gauge};
 use crate::pass::Prediction;
 use crate::pool::Matrix;
 use crate::seals::{Guarded, ensure_intact};
@@ -29,6 +31,8 @@ pub(crate) struct Trainer<'a> {
     cell: &'a Cell,
     memory: &'a mut Memory,
     replicas: Replicas<'a>,
+    /// Set if tiles may move.
+    gauge: Option<Gauge>,
     timeline: &'a Timeline,
     stage_links: StageLinks,
     /// The stashes of the batches in flight, with their means, oldest first.
@@ -52,35 +56,65 @@ pub(crate) struct Trainer<'a> {
     harmed: Option<(u64, String)>,
 }
 
-/// Does the task of a generation, from its saved epoch.
+/// Where a generation's work on one split of the tiles begins.
+#[derive(Clone, Copy)]
+pub(crate) struct Outset {
+    /// The split.
+    pub amendment: AmendmentId,
+    /// The last epoch that is done, and how many have ended unsaved since the last that was saved.
+    epoch: u64,
+    skipped: u64,
+    /// When the work before it ended.
+    paused: Instant,
+}
+
+impl Outset {
+    /// That of a whole generation.
+    pub fn of(start: &Start) -> Self {
+        Self { amendment: AmendmentId::NONE, epoch: start.epoch, skipped: 0, paused: Instant::now() }
+    }
+}
+
+/// Reads the saved epoch that a generation starts from.
+pub(crate) fn load_weights(cell: &Cell, memory: &mut Memory, start: &Start) -> Result<()> {
+    let version = start.epoch * cell.setup.training.batches_per_epoch;
+    shard::load(&start.shards, &cell.setup.model, version, &mut memory.state)?;
+    if !memory.mirror_rows.state.held().ids().is_empty() {
+        shard::load(&start.shards, &cell.setup.model, version, &mut memory.mirror_rows.state)?;
+    }
+    Ok(())
+}
+
+/// Does the task of a generation, or as much of it as comes before tiles move. Then it returns where to go on.
 pub(crate) fn work(
     cell: &Cell,
     memory: &mut Memory,
     mesh: &Arc<Mesh>,
     generation: &Arc<Generation>,
-    start: &Start,
-) -> Result<()> {
-    let version = start.epoch * cell.setup.training.batches_per_epoch;
-    shard::load(&start.shards, &cell.setup.model, version, &mut memory.state)?;
-    let mirrors = &mut memory.mirror_rows.state;
-    let shards = if mirrors.held().ids().is_empty() { &[][..] } else { &start.shards };
-    shard::load(shards, &cell.setup.model, version, mirrors)?;
+    (start, outset): (&Start, Outset),
+) -> Result<Option<Outset>> {
+    let version = outset.epoch * cell.setup.training.batches_per_epoch;
+    // With no rows, it has only its version to take.
+    if memory.mirror_rows.state.held().ids().is_empty() {
+        shard::load(&[], &cell.setup.model, version, &mut memory.mirror_rows.state)?;
+    }
     memory.sums.clear_gradients();
     memory.parking.clear();
     cell.workers.each().for_each(|mut workspace| workspace.has_sums = false);
-    generation.reporter.send(&Report::Running { generation: generation.number });
-    let setup = &cell.setup;
+    let (setup, replicas) = (&cell.setup, Replicas { mesh, workers: &cell.workers, generation });
+    let rebalances = setup.rebalances && start.task == Task::Train;
     let mut trainer = Trainer {
         cell,
         memory,
-        replicas: Replicas { mesh, workers: &cell.workers, generation },
+        replicas,
+        gauge: rebalances.then(|| Gauge::new(replicas, cell.amendment, outset.epoch, outset.paused)),
         timeline: &Timeline::new(cell.setup.training.trace),
         stage_links: StageLinks::new(mesh.clone(), generation.clone(), setup.training.staleness == 0),
         stashes: VecDeque::new(),
         squares: VecDeque::new(),
         gradient_checksums: VecDeque::new(),
         epochs: BTreeMap::new(),
-        skipped: 0,
+        skipped: outset.skipped,
         also_saves: &start.also_saves,
         writes_replica: start.task == Task::Train
             && setup.model.tables().is_empty()
@@ -91,16 +125,18 @@ pub(crate) fn work(
     let outcome = match start.task {
         Task::Train => trainer.train(version, Trainer::report),
         Task::Recompute => trainer.train(version, Trainer::offer),
-        Task::Predict { embeddings } => trainer.predict(start.epoch, embeddings),
+        Task::Predict { embeddings } => trainer.predict(start.epoch, embeddings).map(|()| None),
     };
     let outcome = outcome.map_err(|error| match trainer.harmed.take() {
         Some((_, verdict)) if error.is::<Diverged>() => Diverged(verdict).into(),
         _ => error,
     });
     // The next generation needs the matrices that the sending thread holds.
-    let outcome = outcome.inspect_err(|error| generation.fail(error)).and(trainer.stage_links.finish());
+    let outcome = outcome.inspect_err(|error| generation.fail(error));
+    let sent = trainer.stage_links.finish();
+    let outcome = outcome.and_then(|next| sent.map(|()| next));
     drop(trainer);
-    if let Some(Err(finding)) = outcome.is_err().then(|| cell.verify_after_failure(memory)) {
+    if let Some(Err(finding)) = outcome.is_err().then(|| cell.verify_all(memory)) {
         generation.reporter.fault(None, &finding);
     }
     outcome
@@ -124,8 +160,8 @@ fn all_reduce(
 }
 
 impl<'a> Trainer<'a> {
-    /// Trains from batch `first`, and calls `finish` with each epoch that is complete.
-    fn train(&mut self, first: u64, finish: fn(&mut Self, u64) -> Result<()>) -> Result<()> {
+    /// Trains from batch `first`, and calls `finish` with each epoch that is complete. It stops if tiles are to move.
+    fn train(&mut self, first: u64, finish: fn(&mut Self, u64) -> Result<()>) -> Result<Option<Outset>> {
         let setup = &self.cell.setup;
         if self.has_labels() {
             self.weigh_batches()?;
@@ -142,11 +178,30 @@ impl<'a> Trainer<'a> {
                     let scores = self.evaluate(epoch, None)?;
                     self.record(epoch, |done| done.scores = scores.map(Box::new))?;
                 }
-                Action::Report(epoch) => finish(self, epoch)?,
+                Action::Report(epoch) => {
+                    finish(self, epoch)?;
+                    if let Some(outset) = self.vote(epoch)? {
+                        return self.cell.verify_all(self.memory).map(|()| Some(outset));
+                    }
+                }
             }
             self.charge(action)?;
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Where to go on, if the nodes move tiles after this epoch.
+    fn vote(&mut self, epoch: u64) -> Result<Option<Outset>> {
+        let Cell { setup, amendment: present, .. } = self.cell;
+        if self.gauge.is_none() || epoch >= setup.training.epochs {
+            return Ok(None);
+        }
+        let (tag, generation) = (epoch * setup.training.batches_per_epoch, self.replicas.generation);
+        let _timer = self.timeline.time_with("wait", tag, self.neighbours(Flow::Forward)[0]);
+        let offered = || if self.harmed.is_some() { *present } else { *lock(&generation.offered) };
+        let agreed = moving::vote(self.replicas, &mut self.stage_links, tag, *present, offered)?;
+        self.timeline.add_wait("link", self.cell.workers.take_link_wait(), tag);
+        Ok(agreed.map(|amendment| Outset { amendment, epoch, skipped: self.skipped, paused: Instant::now() }))
     }
 
     /// Counts an action's bytes and seconds toward its own epoch, as a pipeline works on several at once.
@@ -291,6 +346,7 @@ impl<'a> Trainer<'a> {
     fn forward(&mut self, batch: u64) -> Result<()> {
         self.take_means();
         binned::clear(self.memory.sums.rounding(batch));
+        self.replicas.mesh.take_lateness();
         let run = self.batch_run(&self.cell.program.forward, "forward", batch)?;
         let mut note = Note::new(Vec::new());
         let [outbound, stash] = self.perform(run, Flow::Forward, &mut note, Vec::new())?;
@@ -303,6 +359,12 @@ impl<'a> Trainer<'a> {
             let loss = self.memory.objective.mean_loss(batch, tally);
             check_sums(tally)?;
             self.record_loss(run.epoch, loss)?;
+        }
+        if let Some(gauge) =
+            self.gauge.as_mut().filter(|_| self.cell.optimizer.epoch_of(batch + 1) > run.epoch)
+        {
+            gauge.add(self.replicas, self.timeline.seconds_on(&["forward", "disk"]))?;
+            self.timeline.add_wait("link", self.cell.workers.take_link_wait(), batch);
         }
         Ok(())
     }

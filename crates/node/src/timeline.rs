@@ -60,6 +60,11 @@ impl Timeline {
         Some(timer)
     }
 
+    /// The time spent on these kinds of span that has not been handed on.
+    pub fn seconds_on(&self, names: &[&str]) -> f64 {
+        names.iter().filter_map(|name| self.seconds.borrow().get(name).copied()).sum()
+    }
+
     /// Adds to `totals` the time spent since the last call.
     pub fn move_seconds(&self, totals: &mut BTreeMap<String, f64>) {
         for (name, seconds) in self.seconds.take() {

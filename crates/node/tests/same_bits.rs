@@ -3,9 +3,11 @@
 mod custom;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{BufRead, BufReader, Lines, PipeReader, PipeWriter, Write, pipe};
+use std::io::{BufRead, BufReader, PipeWriter, Write, pipe};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
 
 use anyhow::{Result, bail};
 use stratum_base::{NodeId, Partition};
@@ -15,7 +17,9 @@ use stratum_graph::{Dataset, Direction, Labels, TileEdges};
 use stratum_job::{DecoderKind, Embeddings, Job, Metric, Precision};
 use stratum_kernels::random::Stream;
 use stratum_model::{Init, Model, Reference, Tape, shard};
-use stratum_plan::{Cell, Choices, Counts, Cover, ListedMirrors, Plan, Program, Racks, Stash};
+use stratum_plan::{
+    Amendment, AmendmentId, Cell, Choices, Counts, Cover, ListedMirrors, Plan, Program, Racks, Stash,
+};
 use stratum_wire::Credentials;
 
 struct Dice(Stream, u32);
@@ -92,6 +96,21 @@ fn random_plan(
     Ok(plan)
 }
 
+/// `plan` with a third of its tiles elsewhere, and fewer mirrors. Often its first partition has nothing.
+fn random_amendment(dice: &mut Dice, plan: &Plan, dataset: &Dataset) -> Result<Plan> {
+    let (partitions, emptied) = (plan.counts.len(), dice.below(2).min(plan.counts.len() - 1));
+    let owner = |&owner: &Partition| match owner.index() < emptied || dice.below(3) == 0 {
+        true => Partition((emptied + dice.below(partitions - emptied)) as u32),
+        false => owner,
+    };
+    let moved = Amendment::runs(&plan.owners, &Vec::from_iter(plan.owners.iter().map(owner)));
+    let kept_mirrors =
+        (0..partitions).map(|at| if at < emptied { 0 } else { dice.pick(&[9, u64::MAX]) }).collect();
+    let mut amended =
+        Amendment { moved, kept_mirrors, ..Amendment::none_of(plan) }.applied_to(plan, dataset.meta());
+    count(&mut amended, dataset).map(|()| amended)
+}
+
 /// Has about half of the layers park.
 fn park_some(dice: &mut Dice, plan: &mut Plan, model: &Model, job: &Job, labels: Labels) {
     plan.stash.iter_mut().for_each(|stash| *stash = dice.pick(&[*stash, Stash::Park]));
@@ -159,28 +178,49 @@ fn count(plan: &mut Plan, dataset: &Dataset) -> Result<()> {
     Ok(())
 }
 
+const AMENDMENT: AmendmentId = AmendmentId(7);
+
 struct Node {
-    orders: PipeWriter,
-    reports: Lines<BufReader<PipeReader>>,
+    orders: Arc<Mutex<PipeWriter>>,
+    reports: mpsc::IntoIter<Report>,
+    /// How often it has asked for a plan.
+    moves: Arc<AtomicUsize>,
 }
 
 impl Node {
-    fn start(setup: &Setup) -> Result<Self> {
-        let ((input, orders), (reports, output)) = (pipe()?, pipe()?);
+    /// It is given the `amended` plan, or its first, whenever it asks.
+    fn start(setup: &Setup, amended: &Plan) -> Result<Self> {
+        let ((input, orders), (lines, output), (relay, reports)) = (pipe()?, pipe()?, mpsc::channel());
         std::thread::spawn(|| stratum_node::serve(BufReader::new(input), output, || ()));
-        let mut node = Self { orders, reports: BufReader::new(reports).lines() };
+        let mut node =
+            Self { orders: Arc::new(orders.into()), reports: reports.into_iter(), moves: Arc::default() };
         node.tell(setup)?;
+        let (orders, moves, plans) =
+            (Arc::downgrade(&node.orders), node.moves.clone(), [&setup.plan, amended].map(Plan::clone));
+        std::thread::spawn(move || {
+            for line in BufReader::new(lines).lines() {
+                let report = serde_json::from_str(&line.ok()?).ok()?;
+                if let Report::WantsPlan(id) = report {
+                    moves.fetch_add(1, Ordering::SeqCst);
+                    let order = Order::Plan(plans[usize::from(id == AMENDMENT)].clone().into());
+                    writeln!(orders.upgrade()?.lock().ok()?, "{}", serde_json::to_string(&order).ok()?)
+                        .ok()?;
+                }
+                relay.send(report).ok()?;
+            }
+            Some(())
+        });
         Ok(node)
     }
 
     fn tell(&mut self, message: &impl serde::Serialize) -> Result<()> {
-        Ok(writeln!(self.orders, "{}", serde_json::to_string(message)?)?)
+        Ok(writeln!(self.orders.lock().unwrap(), "{}", serde_json::to_string(message)?)?)
     }
 
     /// The next report of a generation that `wanted` accepts. A minute of heartbeats alone is a deadlock.
     fn await_report<T>(&mut self, number: u64, wanted: impl Fn(Report) -> Option<T>) -> Result<T> {
-        for line in self.reports.by_ref().take(150) {
-            match serde_json::from_str(&line?)? {
+        for report in self.reports.by_ref().take(150) {
+            match report {
                 Report::Fault { generation, reason, .. } if generation.is_none_or(|g| g == number) => {
                     bail!(reason)
                 }
@@ -362,10 +402,13 @@ fn check(
     if job.training.staleness == 0 && seed % 4 != 1 {
         park_some(&mut Dice(dice.0.split(2), 0), &mut plan, &model, &job, dataset.meta().labels);
     }
+    let rebalances = job.training.staleness == 0 && model.tables().is_empty();
+    let amended = random_amendment(&mut Dice(dice.0.split(3), 0), &plan, &dataset)?;
     Credentials::create(&folder.join("credentials"))?;
     let setup = |node| Setup {
         node: NodeId(node as u32),
         plan: plan.clone(),
+        rebalances,
         model: model.clone(),
         optimizer: job.optimizer.clone(),
         training: job.training.clone(),
@@ -380,7 +423,7 @@ fn check(
         ports: None,
     };
     let mut nodes =
-        (0..plan.cells.len()).map(|node| Node::start(&setup(node))).collect::<Result<Vec<_>>>()?;
+        (0..plan.cells.len()).map(|node| Node::start(&setup(node), &amended)).collect::<Result<Vec<_>>>()?;
     let address = |report| if let Report::Ready(address) = report { Some(address) } else { None };
     let peers = nodes.iter_mut().map(|node| node.await_report(0, address)).collect::<Result<Vec<_>>>()?;
 
@@ -404,6 +447,14 @@ fn check(
             });
         }
         nodes.iter_mut().try_for_each(|node| node.tell(&order))?;
+        // In the second generation, the first node has its offer an epoch after the others.
+        if rebalances && epoch <= 4 && epoch != 2 {
+            let late = usize::from(epoch == 3);
+            nodes
+                .iter_mut()
+                .skip(late)
+                .try_for_each(|node| node.tell(&Order::Offer(generation, AMENDMENT)))?;
+        }
         let done = |report| match report {
             Report::Epoch(done) if done.generation == generation => Some(done),
             _ => None,
@@ -430,6 +481,8 @@ fn check(
         assert_eq!(shard::Snapshot::open(&shards)?.digest(), reference.state.digest(), "seed {seed}");
     }
     call_the_roll(&mut nodes, generation)?;
+    let has_moved = |node: &Node| node.moves.load(Ordering::SeqCst) > 0;
+    assert!(has_strips || nodes.iter().all(|node| has_moved(node) == rebalances), "seed {seed}");
     if has_strips {
         let (epoch, task) = (job.training.epochs, Task::Predict { embeddings: false });
         let order = Order::Start(Start {

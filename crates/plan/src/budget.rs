@@ -276,9 +276,31 @@ impl Budget {
     pub fn memory_bytes(&self) -> u64 {
         self.items.iter().map(|(_, bytes)| bytes).sum()
     }
+
+    /// The same for a node that has moved here from its `first` budget, and [kept its links](Layout::with_links_of).
+    pub fn memory_bytes_after(&self, first: &Self) -> u64 {
+        let links = |budget: &Self| {
+            budget
+                .items
+                .iter()
+                .filter(|(name, _)| [LINKS, SOCKETS].contains(name))
+                .map(|it| it.1)
+                .sum::<u64>()
+        };
+        self.memory_bytes() - links(self) + links(first)
+    }
 }
 
+const LINKS: &str = "links";
+const SOCKETS: &str = "sockets";
+
 impl Layout {
+    /// This layout, for a node whose links were made for an `earlier` one.
+    pub fn with_links_of(self, earlier: &Self) -> Self {
+        let Self { window_bytes, unread_bytes, spare_window_bytes, .. } = *earlier;
+        Self { window_bytes, unread_bytes, spare_window_bytes, ..self }
+    }
+
     /// The words in a matrix.
     pub fn words(&self, shape: Shape) -> usize {
         shape.width * if shape.has_mirrors { self.rows } else { self.owned_rows }
@@ -419,8 +441,8 @@ impl Demand<'_> {
             ("graph", self.graph_bytes(&layout)),
             ("mirrors' features", 4 * self.counts.mirrors * (held.features + held.labels) as u64),
             ("loading the graph", loading),
-            ("links", link_bytes * (u64::from(self.partitions) + 1) + layout.spare_window_bytes as u64),
-            ("sockets", socket_bytes.saturating_sub(NEVER_RESIDENT_BYTES)),
+            (LINKS, link_bytes * (u64::from(self.partitions) + 1) + layout.spare_window_bytes as u64),
+            (SOCKETS, socket_bytes.saturating_sub(NEVER_RESIDENT_BYTES)),
             // As parsed, in lists that may be half empty, and in the optimizer and its twin.
             ("listed learning rates", 17 * (listed + copied)),
             ("process", process_bytes() + self.description_bytes()),

@@ -1,6 +1,7 @@
 //! What the planner and the nodes must agree on: the grid, what each stage does, in what order, and how
 //! much memory that takes.
 
+mod amendment;
 mod budget;
 mod compile;
 mod exchanging;
@@ -15,6 +16,7 @@ mod registers;
 mod room;
 mod schedule;
 
+pub use amendment::{Amendment, AmendmentId};
 pub use budget::{
     Budget, DISK_BLOCK_BYTES, Demand, HANDOFF_WORDS, LINK_BYTES, Layout, MirrorWidths, PREDICTED_WORDS,
     STACK_BYTES, TLS_LINK_BYTES, Workload, delegated_edge_words,

@@ -162,7 +162,7 @@ impl<'a> Layout<'a> {
     }
 
     /// What no node of a class exceeds in a stage.
-    fn budget(
+    pub fn budget(
         &self,
         class: &Class,
         stage: usize,

@@ -5,8 +5,8 @@
 //! budget, and prices it (`cost`). For the best few it then assigns the tiles (`partition`) and counts
 //! every row (`counting`), so that no plan is accepted on an estimate. Nor is a job refused on a close one
 //! (`last_resort`). The winner's mirrors are then chosen one by one (`mirroring`, `listing`).
-//! Where machines differ, so do the partitions' `sizes`. While a job runs, `replan` fits the
-//! cost model to its epochs and searches again.
+//! Where machines differ, so do the partitions' `sizes`. While a job runs, `rebalance` moves tiles
+//! from slow machines to the others, and `replan` fits the cost model to its epochs and searches again.
 
 mod bills;
 mod cache;
@@ -37,6 +37,7 @@ mod prediction;
 mod prices;
 mod probe;
 mod rack_listing;
+mod rebalance;
 mod refusal;
 mod replan;
 mod resources;
@@ -71,7 +72,8 @@ pub use pool::{memory_bytes, refuse_without_memory};
 pub use prediction::{Item, Planned, Prediction, StageSummary};
 pub use prices::Unit;
 pub use probe::{available_memory_bytes, cores_taken_during, free_disk_bytes, link_bytes_towards};
-pub use replan::{Due, Findings, Former, Measured, Move, Reviews, Running, Spent, Witness, replan};
+pub use rebalance::{Balance, Wanted, may_rebalance, shares_of};
+pub use replan::{Due, Findings, Former, Measured, Move, Relief, Reviews, Running, Spent, Witness, replan};
 pub use resources::{Hardware, Machine, Resources};
 pub use runners_up::RunnerUp;
 

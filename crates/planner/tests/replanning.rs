@@ -100,7 +100,7 @@ impl Run {
         };
         let machines = computing.into_iter().map(spent).collect();
         Findings {
-            measured: Some(Measured { epochs: 1.0, seconds, bytes: None, machines }),
+            measured: Some(Measured { epochs: 1.0, seconds, bytes: None, machines, relieved: 0.0 }),
             ..Findings::default()
         }
     }
@@ -333,7 +333,7 @@ fn a_slow_link_is_named_by_the_probe_once_the_epochs_show_it() {
             vec![Spent { computing: 0.15 * healthy, link: seconds - 0.15 * healthy, disk: 0.0 }; 11];
         let link_rates = (0..11).map(|at| if at == 3 { m3 } else { 9.5e6 + 1e5 * f64::from(at) }).collect();
         Findings {
-            measured: Some(Measured { epochs: 1.0, seconds, bytes, machines }),
+            measured: Some(Measured { epochs: 1.0, seconds, bytes, machines, relieved: 0.0 }),
             link_rates: Some(link_rates),
             ..Findings::default()
         }

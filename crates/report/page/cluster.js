@@ -52,6 +52,21 @@ function drawGrid(data) {
   byId("memory-note").textContent = `each node's peak so far, with ${across}s from left to right`;
 }
 
+function drawMoves({ moves }) {
+  byId("rebalancing").hidden = !moves.length;
+  const machines = [...new Set(moves.flatMap((move) => Object.keys(move.shares)))];
+  machines.sort((a, b) => a.localeCompare(b, "en", { numeric: true }));
+  const label = (machine) => element("span", {}, machines.length <= MOST_NAMED_MACHINES ? machine : "");
+  const cell = (machine, { epoch, tiles, seconds, shares }) => {
+    const share = shares[machine] ?? 0;
+    const tip = `${machine} after epoch ${epoch}: ${percent(share)} of its plan\n${tiles} tiles moved in ${duration(seconds)}`;
+    const style = `--share: ${90 * Math.sqrt(Math.abs(share - 1))}%`;
+    return element("div", { class: share < 1 ? "pair less" : "pair", style, "data-tip": tip });
+  };
+  byId("moves").style.gridTemplate = `repeat(${machines.length}, 1fr) / auto repeat(${moves.length}, 1fr)`;
+  byId("moves").replaceChildren(...machines.flatMap((it) => [label(it), ...moves.map((move) => cell(it, move))]));
+}
+
 function drawTraffic({ traffic }) {
   const machines = Object.keys(traffic).sort((a, b) => a.localeCompare(b, "en", { numeric: true }));
   byId("between").hidden = machines.length < 2;

@@ -7,6 +7,7 @@ let shown = JSON.parse(byId("data").textContent);
 
 function draw() {
   [drawHeading, drawFigures, drawCurves, drawProgress, drawStalls, drawRemarks, drawSaved].forEach((part) => part(shown));
+  drawMoves(shown);
   byId("pipeline").hidden = shown.nodes.length === 0;
   // A lone node's memory is already a curve, and it sends nothing.
   byId("cluster").hidden = shown.nodes.length === 0 || shown.plan?.partitions * shown.plan?.stages === 1;

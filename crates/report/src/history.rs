@@ -1,6 +1,6 @@
 //! The saved epochs and the stalls of `events.jsonl`, read a little further each time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{BufRead, BufReader, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -8,10 +8,13 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
-use stratum_cluster::events::{SampledSteps, parse_line};
+use stratum_cluster::events::{Rebalanced, SampledSteps, parse_line};
 use stratum_cluster::run_folder::EVENTS;
 use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{Cause, Epoch, Facts, Stall};
+
+/// So many moves of tiles are drawn.
+const MOST_MOVES: usize = 100;
 
 /// An `epoch_saved` event.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,6 +103,7 @@ enum Line {
         time: f64,
         reason: String,
     },
+    Rebalanced(Rebalanced),
     #[serde(alias = "stopped", alias = "failed")]
     Resumed {
         time: f64,
@@ -120,6 +124,8 @@ pub(crate) struct History {
     pub epochs: Vec<Saved>,
     pub outages: Vec<Outage>,
     pub remarks: Vec<Remark>,
+    /// The latest.
+    pub moves: VecDeque<Rebalanced>,
 }
 
 impl History {
@@ -183,6 +189,10 @@ impl History {
             }
             (Line::Replanned { time, reason }, _) => {
                 self.remarks.push(Remark { time, epoch, text: format!("replanned: {reason}") })
+            }
+            (Line::Rebalanced(moved), _) => {
+                self.moves.push_back(moved);
+                self.moves.drain(..self.moves.len().saturating_sub(MOST_MOVES));
             }
             (Line::Resumed { time }, open) => open.into_iter().for_each(|outage| outage.ended = Some(time)),
         }

@@ -92,6 +92,7 @@ impl Snapshot<'_> {
             "latest": Vec::from_iter(latest.map(|it| Saved { facts: self.as_now(&it.facts), ..it.clone() })),
             "outages": Vec::from_iter(self.outages()),
             "remarks": self.history.remarks,
+            "moves": self.history.moves,
             "stalled_seconds": self.stalled_seconds(),
             "nodes": self.nodes,
             "traffic": self.traffic(),

@@ -121,6 +121,8 @@ impl Polled {
             {
                 replanner.on_saved(epoch);
             }
+            // Only `stratum train` keeps the log.
+            replanner.rebalancer.take_moves(u64::MAX);
             if let Some(Replanned { assignment, reason, .. }) = replanner.poll(&self) {
                 self.propose(assignment, reason)?;
             }

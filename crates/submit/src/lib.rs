@@ -23,6 +23,7 @@ mod pass;
 mod places;
 mod predict;
 mod probe;
+mod rebalance;
 mod recall;
 mod recompute;
 mod replan;

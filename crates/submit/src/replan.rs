@@ -25,6 +25,7 @@ use stratum_protocol::{Epoch, Machine};
 use self::survivors::Survivors;
 use crate::counting::ClusterGraph;
 use crate::newcomers::Newcomers;
+use crate::rebalance::Rebalancer;
 use crate::scout::{LinkPaces, Scout};
 use crate::watched::Watched;
 
@@ -99,6 +100,7 @@ pub struct Replanner {
     resumed: Option<Instant>,
     newcomers: Newcomers,
     pub stragglers: Stragglers,
+    pub rebalancer: Rebalancer,
     /// What the reviews' probes of the links have found.
     probes: (Sender<LinkPaces>, Receiver<LinkPaces>),
     survivors: Survivors,
@@ -117,6 +119,7 @@ impl Replanner {
         let (reviews, review, watch, resumed, newcomers, replaced, broken_promise) = Default::default();
         let (survivors, searched, last_complaint) = Default::default();
         Self {
+            rebalancer: Rebalancer::new(dataset.clone(), client.clone()),
             dataset,
             client,
             reviews,
@@ -182,6 +185,7 @@ impl Replanner {
     /// The assignment to issue now, if any.
     pub fn poll(&mut self, run: &dyn Watched) -> Option<Replanned> {
         self.probes.1.try_iter().for_each(|paces| self.stragglers.on_probe(paces));
+        self.rebalancer.keep(run);
         self.newcomers.hear(&run.heard(), Instant::now());
         let found =
             if self.survivors.are_needed(run) { self.poll_survivors(run) } else { self.poll_review(run) }?;
@@ -265,11 +269,14 @@ impl Replanner {
     fn look(&mut self, run: &dyn Watched) {
         match &mut self.watch {
             Watch::Training(training) => {
-                let window = training.measure(run, self.resumed).and_then(|it| self.reviews.observe(it));
+                let (epochs, relief) = (training.measure(run, self.resumed), self.rebalancer.relief());
+                let on_plan = |it: &Measured| relief.as_ref().map_or(it.clone(), |relief| it.without(relief));
+                let window = epochs.as_ref().and_then(|it| self.reviews.observe(on_plan(it)));
                 let (assignment, saved) = (run.assignment(), training.saved.0);
                 let epochs_left = assignment.subject.job.training.epochs.saturating_sub(saved);
-                window
-                    .iter()
+                // A machine that has been relieved holds nobody up.
+                let real = window.as_ref().and(if relief.is_some() { &epochs } else { &window }.as_ref());
+                real.iter()
                     .for_each(|it| self.stragglers.observe(it.seconds, &timings(&run.as_placed(), it)));
                 let could_grow = self.could_grow(run);
                 let has_others = could_grow && self.usable(run) != self.searched;
@@ -356,6 +363,7 @@ impl Replanner {
                 ..Findings::default()
             },
         };
+        let findings = Findings { rebalances: self.rebalancer.suffices(), ..findings };
         let (dataset, (sender, windows)) = (self.dataset.clone(), mpsc::channel());
         let (mut scout, least_machines) = (self.scout(run, windows), run.least_machines());
         let thread = std::thread::spawn(move || {
@@ -421,7 +429,7 @@ fn measured(cells: &[Cell], machines: usize, usage: &[&Usage]) -> Option<Measure
     // A node's seconds add up to the epoch's, as they include its waits.
     let seconds = usage.iter().map(|it| it.seconds.values().sum::<f64>()).sum::<f64>() / usage.len() as f64;
     let bytes = usage.iter().flat_map(|it| it.bytes_sent.values()).sum::<u64>();
-    Some(Measured { epochs: 1.0, seconds, bytes: Some(bytes as f64), machines })
+    Some(Measured { epochs: 1.0, seconds, bytes: Some(bytes as f64), machines, relieved: 0.0 })
 }
 
 /// What each machine spent on a `window`'s epochs, beside what was expected of it.

@@ -604,6 +604,9 @@ impl Run<'_> {
 
     fn replan(&mut self) -> Result<()> {
         self.tell_of_stragglers();
+        for moved in self.replanner.rebalancer.take_moves(self.session.told().epoch) {
+            self.session.record(&events::Event::Rebalanced(moved));
+        }
         let Some(Replanned { mut assignment, prediction, reason, .. }) = self.replanner.poll(&self.session)
         else {
             return Ok(());

@@ -29,6 +29,8 @@ pub struct TileCache {
     copy: Mutex<Option<Arc<PartialCopy>>>,
     /// Held while tiles are filled for nodes. It has the latest check of each partition.
     filled: Mutex<HashMap<Partition, Check>>,
+    /// The tiles that the nodes hold beyond their plan's, and the hubs that those need. It is locked after `filled`.
+    more: Mutex<(Vec<TileId>, Vec<u32>)>,
     /// One that has a batch in flight takes no lock but the next.
     at_source: InFlight,
     /// Held while lost digests are fetched.
@@ -62,8 +64,18 @@ impl TileCache {
     ///
     /// Of what it finds in `folder`, it uses only what a cache with the same `secret` has put there.
     pub fn new(machine: &str, folder: PathBuf, secret: [u8; 32]) -> Self {
-        let (copy, filled, at_source, for_digests, passed) = Default::default();
-        Self { machine: machine.to_owned(), folder, secret, copy, filled, at_source, for_digests, passed }
+        let (copy, filled, more, at_source, for_digests, passed) = Default::default();
+        Self {
+            machine: machine.to_owned(),
+            folder,
+            secret,
+            copy,
+            filled,
+            more,
+            at_source,
+            for_digests,
+            passed,
+        }
     }
 
     /// The disk that the cache takes now.
@@ -82,6 +94,7 @@ impl TileCache {
         if filled.get(&partition).is_some_and(|check| check.key == key && check.time > asked) {
             return Ok(&self.folder);
         }
+        *lock(&self.more) = Default::default();
         let mirrors = self.fetch_with_mirrors(sources, shares, &key.0, &key.2)?;
         filled.insert(partition, Check { key, mirrors, time: Instant::now() });
         Ok(&self.folder)
@@ -97,6 +110,14 @@ impl TileCache {
     ) -> Result<()> {
         let _filled = lock(&self.filled);
         self.fetch_with_mirrors(sources, shares, tiles, listed).map(drop)
+    }
+
+    /// Makes sure of `tiles` that are moving to this machine's nodes. They stay until the next call, or the next [`Self::fill`].
+    pub fn hold_more(&self, sources: Sources, shares: &Shares, tiles: Vec<TileId>) -> Result<()> {
+        let _filled = lock(&self.filled);
+        let hubs = self.fetch_with_mirrors(sources, shares, &tiles, &[])?;
+        *lock(&self.more) = (tiles, hubs);
+        Ok(())
     }
 
     /// Returns the mirrors: the hubs next to the `tiles`, and those that are `listed`.
@@ -167,8 +188,9 @@ impl TileCache {
         filled.retain(|partition, check| {
             partitions.contains(partition) && check.key == key_of(shares, *partition)
         });
-        let tiles = partitions.iter().flat_map(|&partition| shares.tiles_of(partition));
-        let mirrors = filled.values().flat_map(|check| check.mirrors.iter().copied());
+        let (more, hubs) = lock(&self.more).clone();
+        let tiles = partitions.iter().flat_map(|&partition| shares.tiles_of(partition)).chain(more);
+        let mirrors = filled.values().flat_map(|check| &check.mirrors).chain(&hubs).copied();
         let parts = tiles.flat_map(|tile| Part::tile(copy.dataset().meta(), tile));
         copy.keep_mirrors(mirrors.clone().collect())?;
         Ok(copy.keep_only(parts.chain(mirrors.flat_map(Part::vertex)))?)

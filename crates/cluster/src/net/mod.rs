@@ -20,7 +20,9 @@ pub use self::agent_watch::AgentWatch;
 pub use self::messages::*;
 pub use self::port_watch::PortWatch;
 pub use self::ports::{Interface, Reserved};
-pub use self::query::{Ahead, Answer, Client, CountTask, Query, ShardFile, bytes_answer, json_answer};
+pub use self::query::{
+    Ahead, Answer, Client, CountTask, Offered, Query, ShardFile, bytes_answer, json_answer,
+};
 pub use self::roster::{Contact, Roster};
 pub use self::sender::Sender;
 pub use self::server::{Received, Server};

@@ -20,7 +20,7 @@ use super::turns::{Turn, Turns};
 
 const CHUNK_BYTES: usize = 256 << 10;
 
-/// A query may list a partition's tiles and mirrors.
+/// A query may list a partition's tiles and mirrors, or every partition's counts.
 const MOST_QUERY_BYTES: usize = 4 << 20;
 
 /// Tags of the frames of an answer. `WORKING` keeps a slow disk from passing for a dead machine.
@@ -46,6 +46,10 @@ pub enum Query {
     Give(stratum_protocol::Epoch),
     /// That heartbeat, and what its nodes have used in their latest epochs.
     Usage,
+    /// What each of its nodes has [carried](stratum_control::Carried) in the running generation.
+    Carried,
+    /// Nothing, once the machine has the tiles for this amendment. Its nodes are then offered it.
+    Offer(Box<Offered>),
     /// How far the backup has got, if this agent keeps it.
     Backup,
     /// The store's contents, with this many bytes of the newest copies read through.
@@ -93,6 +97,19 @@ pub enum Query {
     /// A query that only this machine may answer. All agents show the same certificate, so nothing else proves
     /// whom a connection has reached.
     To(Machine, Box<Query>),
+}
+
+/// An amendment of the running plan.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offered {
+    /// The assignment whose plan it changes.
+    pub assignment: stratum_protocol::AssignmentId,
+    /// The generation that it is for.
+    pub generation: stratum_protocol::GenerationId,
+    /// What the nodes vote on.
+    pub id: stratum_plan::AmendmentId,
+    /// The change.
+    pub amendment: stratum_plan::Amendment,
 }
 
 /// A shard that a machine has.

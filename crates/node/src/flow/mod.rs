@@ -24,7 +24,8 @@ mod frame;
 pub(crate) mod random_flows;
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -133,13 +134,17 @@ fn leg_of<'l>(legs: &[&'l dyn Leg], kind: Kind) -> &'l dyn Leg {
 pub(crate) struct Flow<'a> {
     pub replicas: Replicas<'a>,
     board: Mutex<Board>,
+    began: Instant,
+    /// By partition, what this flow has added to its [lateness](Peer::late_us).
+    late_us: Vec<AtomicU64>,
 }
 
 impl<'a> Flow<'a> {
     pub fn new(replicas @ Replicas { mesh, workers, generation }: Replicas<'a>) -> Self {
         let number = generation.flows.fetch_add(1, SeqCst);
         let board = Board::new(number, mesh.me, mesh.replicas.len(), workers.threads(), workers.frames.len());
-        Self { replicas, board: Mutex::new(board) }
+        let late_us = mesh.replicas.iter().map(|_| AtomicU64::new(0)).collect();
+        Self { replicas, board: Mutex::new(board), began: Instant::now(), late_us }
     }
 
     /// Declares a stream of so many `items`, whose first is due at `position`. With none, there is no stream.
@@ -288,6 +293,11 @@ impl Thread<'_> {
             .arrived(from, tag, self.legs)
             .ok_or_else(|| peer.failed(format!("frame {tag:x} is out of place")))?;
         flow.rouse(board);
+        if piece.stream.kind == Kind::Partial {
+            let now = flow.began.elapsed().as_micros() as u64;
+            peer.late_us
+                .fetch_add(now.saturating_sub(flow.late_us[from.index()].fetch_max(now, Relaxed)), Relaxed);
+        }
         let frame = Frame { from, room: &mut room, bytes, incoming };
         leg_of(self.legs, piece.stream.kind).take(self.workspace, &piece, frame)?;
         drop(room);

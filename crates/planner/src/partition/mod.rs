@@ -6,6 +6,7 @@
 
 mod coarsen;
 mod refine;
+mod relieve;
 
 use stratum_base::{Partition, progress};
 use stratum_graph::Meta;
@@ -120,6 +121,11 @@ impl Tiles {
         self.by_tile(&Deal::handed_over(&self.groups, shares, &owners))
     }
 
+    /// As [`relieve::relieve`].
+    pub fn relieve(&self, owners: &[Partition], shares: &[f64], room: &[f64]) -> Vec<Partition> {
+        self.by_tile(&relieve::relieve(&self.groups, &self.by_group(owners), shares, room))
+    }
+
     /// Each partition's load, given the owner of each tile.
     pub fn loads_by_owner(&self, owners: &[Partition], partitions: u32) -> Vec<Load> {
         self.groups.loads_by_owner(self.by_group(owners).iter().map(|owner| owner.0), partitions)
@@ -194,7 +200,7 @@ mod tests {
     use super::*;
 
     /// Cliques of 10 tiles whose members are scattered over the order; the first half is thrice as dense.
-    fn scattered_cliques(cliques: u32) -> TileGraph {
+    pub(super) fn scattered_cliques(cliques: u32) -> TileGraph {
         let tiles = 10 * cliques;
         let density = |tile: u32| if tile % cliques < cliques / 2 { 3.0 } else { 1.0 };
         let loads = (0..tiles).map(|tile| [256.0, density(tile), density(tile)]).collect();

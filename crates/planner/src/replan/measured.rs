@@ -43,9 +43,41 @@ pub struct Measured {
     pub bytes: Option<f64>,
     /// By the machines' positions in the plan's resources.
     pub machines: Vec<Spent>,
+    /// The share of its time that it did not take, as [tiles had moved](Self::without).
+    pub relieved: f64,
+}
+
+/// What shares that follow speed hide of the machines' speeds.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Relief {
+    /// How many times as long an epoch would take with the plan's own shares.
+    pub stretch: f64,
+    /// What each machine would then compute for, over what all do now.
+    pub work: Vec<f64>,
 }
 
 impl Measured {
+    /// This epoch as it would have been with the plan's own shares, which the cost model can be fitted to.
+    pub fn without(&self, Relief { stretch, work }: &Relief) -> Self {
+        let (seconds, all) =
+            (stretch * self.seconds, self.machines.iter().map(|it| it.computing).sum::<f64>());
+        let whole = |(it, work): (&Spent, &f64)| {
+            let waited = it.link + it.computing - all * work + seconds - self.seconds;
+            Spent {
+                computing: all * work,
+                link: if *work > 0.0 { waited.max(0.0) } else { 0.0 },
+                disk: it.disk,
+            }
+        };
+        let machines = self.machines.iter().zip(work).map(whole).collect();
+        Self { seconds, machines, relieved: 1.0 - stretch.recip(), ..*self }
+    }
+
+    /// What it really took.
+    pub fn real_seconds(&self) -> f64 {
+        self.seconds * (1.0 - self.relieved)
+    }
+
     /// The mean of the epochs of both.
     pub(super) fn joined(&self, other: &Self) -> Self {
         let epochs = self.epochs + other.epochs;
@@ -56,7 +88,9 @@ impl Measured {
             disk: each(a.disk, b.disk),
         });
         let bytes = self.bytes.zip(other.bytes).map(|(a, b)| each(a, b));
-        Self { epochs, seconds: each(self.seconds, other.seconds), bytes, machines: machines.collect() }
+        let seconds = each(self.seconds, other.seconds);
+        let relieved = 1.0 - each(self.real_seconds(), other.real_seconds()) / seconds;
+        Self { epochs, seconds, bytes, machines: machines.collect(), relieved }
     }
 
     /// The same epochs, if all their times had been so many times as long.

@@ -10,6 +10,7 @@ mod reviews;
 mod trial;
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use stratum_base::TileId;
@@ -19,7 +20,7 @@ use stratum_model::Model;
 use stratum_plan::Plan;
 
 pub(crate) use measured::node_seconds;
-pub use measured::{Measured, Spent};
+pub use measured::{Measured, Relief, Spent};
 pub use reviews::{Due, Reviews};
 use trial::{Comparison, LEAST_GAIN, LEAST_RESIZING_GAIN, Terms};
 
@@ -43,14 +44,16 @@ const RECOVERY_EPOCHS: f64 = 4.0;
 const RESTART_SECONDS: f64 = 3.5;
 
 /// How fast a node builds its lists of neighbours, and a machine makes its nodes' memory resident.
-const LOADED_EDGES_A_SECOND: f64 = 5e6;
-const LOADED_BYTES_A_SECOND: f64 = 2e9;
+pub(crate) const LOADED_EDGES_A_SECOND: f64 = 5e6;
+pub(crate) const LOADED_BYTES_A_SECOND: f64 = 2e9;
 
 /// A reason names a few machines at most, whose speeds have changed by this factor.
 const MOST_NAMED: usize = 3;
 const NOTABLE_CHANGE: f64 = 1.4;
 
 const LINK_RUNS: &str = "link runs";
+
+type Rate = fn(&Hardware) -> f64;
 
 /// A job as it runs.
 #[derive(Clone, Copy)]
@@ -82,7 +85,7 @@ impl Running<'_> {
             .iter_mut()
             .filter(|it| it.computing > 0.0)
             .for_each(|it| it.link = seconds - it.computing - it.disk);
-        Ok(Measured { epochs: 1.0, seconds, bytes: None, machines })
+        Ok(Measured { epochs: 1.0, seconds, machines, ..Measured::default() })
     }
 }
 
@@ -121,6 +124,8 @@ pub struct Findings {
     pub joined: Vec<(String, Hardware)>,
     /// Whether machines that were left out for being slow get another chance.
     pub forgives: bool,
+    /// Whether moving tiles sees to the partitions' sizes.
+    pub rebalances: bool,
     /// [`Due::patience`].
     pub patience: u32,
     /// The plan before this one, if this one has turned out slower.
@@ -172,7 +177,7 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
             && offered.machines.len() == resources.machines.len()
             && broken_pins(&job.plan, plan, resources) == 0;
         // A search takes cores from the nodes, where they share its host.
-        if is_settled && is_as_planned(running, &offered) {
+        if is_settled && is_as_planned(running, &offered, findings.rebalances) {
             return Ok(None);
         }
         let mut best = membership::best_plan(fitter.search(&offered), running, modelled_seconds)?;
@@ -201,6 +206,9 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
             None => choose(&Job { plan: PlanSpec::default(), ..job.clone() }, model, graph, &offered)?,
         };
         let choice = Choice { running, fitted: &fitted, planned, offered };
+        if is_settled && findings.rebalances && choice.only_resizes() {
+            return Ok(None);
+        }
         let modelled = Comparison {
             epochs: 0.0,
             present_seconds: modelled_seconds,
@@ -272,10 +280,11 @@ impl Fitter<'_> {
         let choice = Choice { running: self.running, fitted: present, planned, offered: resources.clone() };
         let epochs = Comparison {
             epochs: measured.epochs,
-            present_seconds: measured.seconds,
+            present_seconds: measured.real_seconds(),
             rival_seconds: *seconds,
         };
-        let (terms, [now, then]) = (choice.terms(0.0, findings), [measured.seconds, *seconds].map(duration));
+        let (terms, [now, then]) =
+            (choice.terms(0.0, findings), [measured.real_seconds(), *seconds].map(duration));
         let reason = format!("an epoch takes {now}, and took {then} on the plan before");
         let is_open = resources.machines.iter().all(is_there) && terms.are_repaid_by(&epochs);
         Ok(is_open.then(|| choice.take(Motive::Need(reason), epochs, terms)))
@@ -329,7 +338,7 @@ impl Fitter<'_> {
         let least_error = error.recip().min(measured::MOST_PROBED_FACTOR);
         let error = if link_rates.is_some() { error.max(least_error) } else { error };
         let rival_seconds = error * self.on(&offered, &choice.planned.plan).epoch_seconds();
-        Comparison { epochs: epochs.epochs, present_seconds: epochs.seconds, rival_seconds }
+        Comparison { epochs: epochs.epochs, present_seconds: epochs.real_seconds(), rival_seconds }
     }
 }
 
@@ -353,16 +362,21 @@ pub(crate) fn nearest_to_pins(search: Search) -> Result<Option<Planned>> {
 }
 
 /// Whether these are the plan's own machines, with all the rates that it depends on in about the same proportions.
-fn is_as_planned(Running { plan, resources, .. }: Running, offered: &Resources) -> bool {
+/// If the run `rebalances`, that sees to single machines, and only the usual rates count.
+fn is_as_planned(Running { plan, resources, .. }: Running, offered: &Resources, rebalances: bool) -> bool {
     let may_spill = resources.spill_bytes != Some(0) && plan.stash.iter().any(|&it| it != Stash::Keep);
     let pairs = resources.machines.iter().zip(&offered.machines);
-    let factors =
-        pairs.clone().flat_map(|(Machine { hardware: then, .. }, Machine { hardware: now, .. })| {
-            let link = (then.link_bytes_per_second < f64::MAX)
-                .then(|| now.link_bytes_per_second / then.link_bytes_per_second);
-            let disk = may_spill.then(|| now.disk_bytes_per_second / then.disk_bytes_per_second);
-            [Some(now.core_flops / then.core_flops), link, disk].into_iter().flatten()
-        });
+    let has_idle = in_use(plan, resources).count() < resources.machines.len();
+    let rates: [(bool, Rate); 3] = [
+        (true, |it| it.core_flops),
+        (true, |it| it.link_bytes_per_second),
+        (may_spill, |it| it.disk_bytes_per_second),
+    ];
+    let factors = rates.into_iter().filter(|(matters, _)| *matters).flat_map(|(_, rate)| {
+        let known = pairs.clone().filter(|(then, _)| rate(&then.hardware) < f64::MAX);
+        let each = Vec::from_iter(known.map(|(then, now)| rate(&now.hardware) / rate(&then.hardware)));
+        if rebalances && !has_idle && !each.is_empty() { vec![median(each.into_iter())] } else { each }
+    });
     let (least, most) = factors.fold((f64::MAX, 0.0f64), |(least, most), it| (least.min(it), most.max(it)));
     most < Hardware::SPEED_NOISE.sqrt() * least && pairs.into_iter().all(|(then, now)| then.name == now.name)
 }
@@ -494,6 +508,13 @@ impl Choice<'_> {
         }
     }
 
+    /// Whether the rival has the same grid on the same machines.
+    fn only_resizes(&self) -> bool {
+        let (Running { plan, resources, .. }, rival) = (self.running, &self.planned.plan);
+        let names = |plan, resources| BTreeSet::from_iter(in_use(plan, resources).map(|it| &it.name));
+        grid(plan) == grid(rival) && names(plan, resources) == names(rival, &self.offered)
+    }
+
     fn grows(&self) -> bool {
         self.offered.machines.len() > self.running.resources.machines.len() && !self.added().is_empty()
     }
@@ -551,7 +572,6 @@ impl Choice<'_> {
 
     /// Each rate of each machine that has changed against the others', most changed first.
     fn changes(&self) -> Vec<Change<'_>> {
-        type Rate = fn(&Hardware) -> f64;
         let rates: [(&str, Rate); 3] = [
             ("cores run", |it| it.core_flops),
             (LINK_RUNS, |it| it.link_bytes_per_second),

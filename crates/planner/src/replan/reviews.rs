@@ -108,7 +108,7 @@ impl Reviews {
         }
         let window = self.without_probe(window);
         self.windows += 1;
-        self.to_beat.take_if(|former| window.seconds < PROBATION.1 * *former);
+        self.to_beat.take_if(|former| window.real_seconds() < PROBATION.1 * *former);
         if self.windows >= SETTLED_WINDOWS * self.patience().max(1) {
             self.moves = 0;
         }
@@ -216,7 +216,7 @@ mod tests {
 
     fn epoch(seconds: f64) -> Measured {
         let machines = vec![Spent { computing: seconds, ..Spent::default() }, Spent::default()];
-        Measured { epochs: 1.0, seconds, bytes: None, machines }
+        Measured { epochs: 1.0, seconds, machines, ..Measured::default() }
     }
 
     /// The epochs, from 1, after which a review is due.

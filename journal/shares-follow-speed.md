@@ -1,0 +1,6 @@
+# Shares follow each machine's speed
+
+## The questions for separate machines
+
+One host has no machines whose hosts take their cores for minutes. On 11 and on 128 machines of 4 cores: do the nodes' own measures find the machines that hold the others up?
+What does moving their tiles gain, against the same build with `replan = false` and against the release, and how long is the pause?

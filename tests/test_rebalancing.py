@@ -1,0 +1,82 @@
+"""Tiles move from slow machines to the others while the nodes live, and no bit changes."""
+
+import psutil
+import pytest
+
+from faults import Underway
+from harness import Background, Lab, grid
+from sites import MANUAL
+from test_passes import join
+from test_replanning import on_three_machines, slowed
+from throttle import throttled
+
+
+def shares_of(underway: Underway, machine: str, since: int = 0) -> list[float]:
+    moves = [it for it in underway.run.events()[since:] if it["event"] == "rebalanced"]
+    return [move["shares"][machine] for move in moves]
+
+
+def await_relief(underway: Underway, machine: str) -> None:
+    since = len(underway.run.events())
+
+    def is_relieved() -> bool:
+        return any(share < 0.7 for share in shares_of(underway, machine, since))
+
+    underway.wait_for(f"tiles to leave {machine}", is_relieved)
+    underway.save_more()
+
+
+def test_a_slow_machine_gives_up_tiles_and_gets_them_back_with_no_restart(lab: Lab) -> None:
+    underway = on_three_machines(lab)
+    run = underway.run
+    with slowed(underway, "m1"):
+        await_relief(underway, "m1")
+    underway.wait_for("tiles to come back", lambda: shares_of(underway, "m1")[-1] > 0.85)
+    assert len(run.events("node_started")) == 3
+    assert not run.events("stalled") + run.events("resumed") + run.events("replanned")
+    for move in run.events("rebalanced"):
+        assert move["tiles"] > 0 and move["seconds"] > 0 and max(move["shares"].values()) <= 1.25
+        before = run.events()[: run.events().index(move)]
+        assert move["epoch"] in [it["epoch"] for it in before if it["event"] == "epoch_saved"]
+    lab.stratum("report", run)
+    assert '"shares":{"m0":' in (run.folder / "report.html").read_text()
+    underway.conclude()
+
+
+@pytest.mark.parametrize("precision", ["float32", "int8"])
+def test_machines_fetch_the_tiles_that_move_and_a_fault_leads_back_to_the_plan(
+    lab: Lab, precision: str
+) -> None:
+    lab.stratum("generate", dataset := lab.fresh("dataset"), "--vertices=12000", "--edges=100000")
+    # Hubs' mirrors follow the tiles, and listed ones are thinned.
+    plan = {"threads": 1} | ({"hub_degree": 60} if precision == "int8" else {})
+    training = {"precision": precision, "eval_every": 2, "save_every": 2, "batches_per_epoch": 2}
+    tables = grid(3, 2, plan, machines=3, **MANUAL) | {"training": training}
+    underway = Underway(lab, lab.job(dataset, model={"hidden_channels": 128}, **tables))
+    agents = join(lab, underway.job, underway.train, "abc")
+    underway.save_more()
+
+    def nodes_of(agent: Background) -> list[psutil.Process]:
+        family = psutil.Process(agent.pid).children(recursive=True)
+        pids = underway.pids("node")
+        return [it for it in family if it.pid in pids]
+
+    # Only the nodes of `a` are killed, so those of `b` stay the same.
+    with throttled([it.pid for it in nodes_of(agents[1])], share=0.2):
+        await_relief(underway, "b")
+        before = len(underway.run.events())
+        nodes_of(agents[0])[0].kill()
+        underway.await_recovery(before)
+        underway.wait_for("tiles to move again", lambda: shares_of(underway, "b", before))
+        underway.save_more()
+    started = [it for it in underway.run.events()[before:] if it["event"] == "node_started"]
+    assert [it["machine"] for it in started] == ["a"]
+    underway.conclude()
+
+
+def test_without_replanning_no_tile_moves(lab: Lab) -> None:
+    underway = on_three_machines(lab, replan=False)
+    with slowed(underway, "m1"):
+        underway.wait_for("it to be named", lambda: underway.run.events("slow"))
+        underway.save_more(10)
+    assert not underway.run.events("rebalanced")

@@ -4,3 +4,5 @@
 
 One host has no machines whose hosts take their cores for minutes. On 11 and on 128 machines of 4 cores: do the nodes' own measures find the machines that hold the others up?
 What does moving their tiles gain, against the same build with `replan = false` and against the release, and how long is the pause?
+
+The slowest machine of each exchange is one whose host takes most of its cores. On 48 machines: is that the wait to be woken, which threads that never sleep would avoid?

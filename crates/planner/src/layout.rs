@@ -122,7 +122,7 @@ impl<'a> Layout<'a> {
         let length = (self.programs.model.layers() - 1).div_ceil(self.stages as usize).max(1);
         let [empty, full] = [Counts::default(), class.worst].map(|worst| {
             let (class, stash) = (Class { worst, ..*class }, vec![Stash::Keep; length]);
-            self.budget(&class, 0, &(0..length), &stash, Parked::default()).memory_bytes() as f64
+            self.demand(&class, 0, &(0..length), &stash, Parked::default()).budget().memory_bytes() as f64
         });
         (class.allotment.memory_bytes as f64 - empty) / (full - empty).max(1.0)
     }
@@ -150,7 +150,7 @@ impl<'a> Layout<'a> {
     /// `guest` is what the next stage parks in this one.
     pub fn needs(&self, stage: usize, layers: &Range<usize>, stash: &[Stash], guest: Parked) -> Needs {
         let each = self.classes.iter().map(|class| {
-            let budget = self.budget(class, stage, layers, stash, guest);
+            let budget = self.demand(class, stage, layers, stash, guest).budget();
             Needs { fill: budget.memory_bytes() as f64 / class.allotment.memory_bytes.max(1) as f64, budget }
         });
         let both = |a: Needs, b: Needs| {
@@ -162,15 +162,15 @@ impl<'a> Layout<'a> {
     }
 
     /// What no node of a class exceeds in a stage.
-    pub fn budget(
-        &self,
-        class: &Class,
+    pub fn demand<'d>(
+        &'d self,
+        class: &'d Class,
         stage: usize,
         layers: &Range<usize>,
         stash: &[Stash],
         guest: Parked,
-    ) -> Budget {
-        let demand = Demand {
+    ) -> Demand<'d> {
+        Demand {
             meta: &self.graph.meta,
             model: &self.programs.model,
             training: &self.job.training,
@@ -191,8 +191,7 @@ impl<'a> Layout<'a> {
             wider_window_bytes: 0,
             threads: class.threads as usize,
             tls: self.job.cluster.tls(),
-        };
-        demand.budget()
+        }
     }
 
     /// The share by which `needs` are more than a node may have, or a machine's files more than its disk:

@@ -7,7 +7,7 @@ pub use rule::{Balance, Wanted};
 use stratum_base::{Partition, Stage};
 use stratum_job::Job;
 use stratum_model::Model;
-use stratum_plan::{Amendment, Counts, Plan};
+use stratum_plan::{Amendment, Counts, Demand, Plan};
 
 use crate::candidate::Candidate;
 use crate::counting::Partitioning;
@@ -21,6 +21,11 @@ use crate::{MOST_THREADS, on_threads, tally};
 
 /// No partition grows to more than this many times its size.
 const MOST_ROOM: f64 = 1.25;
+
+/// One that lacks the memory gives up as much as this share of its listed mirrors, each of which saved it about so many
+/// sums. So a plan need keep no memory idle for moves that may never come.
+const MOST_DROPPED: f64 = 0.6;
+const SUMS_A_MIRROR: u64 = 2;
 
 /// What a node's heap may keep of an earlier split, and the share of its memory that is left free besides.
 const KEPT_BYTES: u64 = 2 << 20;
@@ -39,16 +44,13 @@ impl Running<'_> {
     /// The greatest share that each partition is expected to have the memory and the disk for.
     pub fn room(self) -> Result<Vec<f64>> {
         self.priced(|running, _| {
-            let room = |(at, &counts): (usize, &Counts)| {
-                let (mut fitting, mut too_many) =
-                    (counts.tiles, (MOST_ROOM * counts.tiles as f64) as u64 + 1);
-                while too_many - fitting > 1 {
-                    let tiles = fitting.midpoint(too_many);
-                    let grown = tally::combine(counts, counts, |count, _| count * tiles / counts.tiles);
-                    let grown = Counts { mirrors: counts.mirrors, ..grown };
-                    *(if self.fits(running, at, grown) { &mut fitting } else { &mut too_many }) = tiles;
-                }
-                (fitting as f64 + 0.01) / counts.tiles.max(1) as f64
+            let room = |(at, counts): (usize, &Counts)| {
+                let dropped = self.droppable(at);
+                let most = (MOST_ROOM * counts.tiles as f64) as u64;
+                let tiles = last_where(counts.tiles, most, |tiles| {
+                    self.fits(running, at, grown(*counts, tiles, dropped))
+                });
+                (tiles as f64 + 0.01) / counts.tiles.max(1) as f64
             };
             Ok(self.plan.counts.iter().enumerate().map(room).collect())
         })
@@ -63,10 +65,19 @@ impl Running<'_> {
             let mut amendment =
                 Amendment { moved: Amendment::runs(&plan.owners, &owners), ..Amendment::default() };
             let reached = shares_of(plan, &owners);
-            let kept = |(at, share): (u32, &f64)| {
-                (share.min(1.0) * plan.listed.on(Partition(at)).len() as f64) as u64
+            let kept = |(at, (share, counts)): (usize, (&f64, &Counts))| {
+                let (listed, tiles) = (
+                    plan.listed.on(Partition(at as u32)).len() as u64,
+                    (share * counts.tiles as f64).round(),
+                );
+                let fits = |kept| self.fits(running, at, grown(*counts, tiles as u64, listed - kept));
+                if *share > 1.0 {
+                    last_where(listed - self.droppable(at), listed, fits)
+                } else {
+                    (share * listed as f64) as u64
+                }
             };
-            amendment.kept_mirrors = (0..).zip(&reached).map(kept).collect();
+            amendment.kept_mirrors = reached.iter().zip(&plan.counts).enumerate().map(kept).collect();
             let Plan { owners, listed, racks, hub_degree, .. } = amendment.applied_to(plan, &graph.meta);
             let counted = dataset.count(&Partitioning {
                 owners,
@@ -103,6 +114,11 @@ impl Running<'_> {
             + bytes / LOADED_BYTES_A_SECOND
     }
 
+    /// How many mirrors a partition gives up at most, to make room for tiles.
+    fn droppable(self, partition: usize) -> u64 {
+        (MOST_DROPPED * self.plan.listed.on(Partition(partition as u32)).len() as f64) as u64
+    }
+
     fn priced<T: Send>(self, work: impl FnOnce(&Candidate, &Splits) -> Result<T> + Send) -> Result<T> {
         let Self { job, model, dataset, plan, resources, .. } = self;
         on_threads(MOST_THREADS, || {
@@ -118,13 +134,35 @@ impl Running<'_> {
         plan.layers.iter().enumerate().all(|(stage, layers)| {
             let guest = plan.parked_by(Stage(stage as u32 + 1));
             let [first, next] = [plan.counts[partition], counts].map(|worst| {
-                layout.budget(&Class { worst, ..*class }, stage, layers, &plan.stash[layers.clone()], guest)
+                let class = Class { worst, ..*class };
+                let demand = layout.demand(&class, stage, layers, &plan.stash[layers.clone()], guest);
+                Demand { wider_window_bytes: plan.wider_window_bytes, ..demand }.budget()
             });
             let usable = ((1.0 - SPARED) * class.allotment.memory_bytes as f64) as u64;
             next.memory_bytes_after(&first) <= first.memory_bytes().max(usable.saturating_sub(KEPT_BYTES))
                 && next.disk_bytes <= first.disk_bytes.max(layout.disks.spill_bytes)
         })
     }
+}
+
+/// About what a partition's `counts` would be with so many `tiles`, once it has `dropped` some mirrors.
+fn grown(counts: Counts, tiles: u64, dropped: u64) -> Counts {
+    let mut grown = tally::combine(counts, counts, |count, _| count * tiles / counts.tiles.max(1));
+    grown.mirrors = counts.mirrors.saturating_sub(dropped);
+    for flow in [&mut grown.forward, &mut grown.backward] {
+        flow.rows_in += SUMS_A_MIRROR * dropped;
+    }
+    grown
+}
+
+/// The greatest number from `least` to `most` that `holds`, as the least is taken to.
+fn last_where(mut least: u64, most: u64, holds: impl Fn(u64) -> bool) -> u64 {
+    let mut beyond = most + 1;
+    while beyond - least > 1 {
+        let middle = least.midpoint(beyond);
+        *(if holds(middle) { &mut least } else { &mut beyond }) = middle;
+    }
+    least
 }
 
 /// Each partition's tiles among `owners`, over those that it has in `plan`.

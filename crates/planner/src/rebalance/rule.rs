@@ -23,8 +23,8 @@ const CRAMPED_GAIN: f64 = 0.2;
 const LEAST_SHARE: f64 = 0.65;
 const MOST_GIVEN_UP: f64 = 0.03;
 
-/// One that has nothing shows no recovery. It is tried again at this pace, after so many windows and then twice as many.
-const TRIED_PACE: f64 = 1.5;
+/// One that has nothing shows no recovery. It is tried again, at this pace at most, after so many windows and then twice as many.
+const TRIED_PACE: f64 = 4.0;
 const FIRST_REST: u32 = 4;
 const MOST_DOUBLINGS: u32 = 4;
 
@@ -45,7 +45,11 @@ struct Partition {
 
 /// The partitions' paces and shares.
 #[derive(Clone, Debug)]
-pub struct Balance(Vec<Partition>);
+pub struct Balance {
+    all: Vec<Partition>,
+    /// By what factor the pace that has risen most in a window usually does.
+    surprise: f64,
+}
 
 /// Shares that would be faster.
 #[derive(Clone, Debug, PartialEq)]
@@ -65,8 +69,9 @@ fn ratio(a: f64, b: f64) -> f64 {
 }
 
 impl Partition {
-    fn steady_pace(&self) -> f64 {
-        if ratio(self.pace, 1.0) < noise(self.seconds) { 1.0 } else { self.pace }
+    /// Whether it has had nothing for long enough.
+    fn is_due(&self) -> bool {
+        self.share == 0.0 && self.rested >= FIRST_REST << self.rests.saturating_sub(1).min(MOST_DOUBLINGS)
     }
 }
 
@@ -83,41 +88,43 @@ impl Balance {
             rested: 0,
             rests: 0,
         };
-        Self(sizes.iter().map(planned).collect())
+        Self { all: sizes.iter().map(planned).collect(), surprise: 1.0 }
     }
 
     /// Takes in each partition's load during a window of so many `seconds`.
     pub fn observe(&mut self, loads: &[f64], seconds: f64) {
-        let timed = || self.0.iter().zip(loads).filter(|(it, load)| it.share > 0.0 && **load > 0.0);
+        let timed = || self.all.iter().zip(loads).filter(|(it, load)| it.share > 0.0 && **load > 0.0);
         // The lower of two, since a machine is seldom faster than usual.
         let usual = -median(timed().map(|(it, load)| -load / it.share));
-        for (it, &load) in self.0.iter_mut().zip(loads) {
+        let risen = timed().map(|(it, load)| load / it.share / usual / it.pace).fold(1.0, f64::max);
+        let is_first = self.all.iter().all(|it| it.seconds == 0.0);
+        self.surprise = if is_first { risen.sqrt() } else { (self.surprise * risen).sqrt() };
+        for (it, &load) in self.all.iter_mut().zip(loads) {
             if it.share == 0.0 {
                 it.rested += 1;
-                if it.rested >= FIRST_REST << it.rests.saturating_sub(1).min(MOST_DOUBLINGS) {
-                    it.pace = TRIED_PACE;
-                }
             } else if load > 0.0 {
                 let pace = load / it.share / usual;
                 let kept =
                     if ratio(pace, it.pace) < noise(seconds) { it.seconds.min(MEMORY_SECONDS) } else { 0.0 };
                 (it.pace, it.seconds) =
                     ((it.pace * kept + pace * seconds) / (kept + seconds), kept + seconds);
-                it.rests *= u32::from(it.steady_pace() > 1.0);
+                it.rests *= u32::from(it.pace > noise(it.seconds));
             }
         }
     }
 
     /// The shares to move to, if they gain enough. None is above its partition's `room`.
     pub fn wanted(&self, room: &[f64]) -> Option<Wanted> {
-        let mut speeds = Vec::from_iter(self.0.iter().map(|it| it.steady_pace().recip()));
-        let mut slowest = Vec::from_iter((0..speeds.len()).filter(|&at| speeds[at] < LEAST_SHARE));
+        let mut speeds = Vec::from_iter(self.all.iter().map(|it| self.steady_pace(it).recip()));
+        let mut slowest = Vec::from_iter(
+            (0..speeds.len()).filter(|&at| speeds[at] < LEAST_SHARE && !self.all[at].is_due()),
+        );
         slowest.sort_by(|&a, &b| speeds[a].total_cmp(&speeds[b]));
         let (all, mut all_room) = (self.weighed(&speeds), self.weighed(room));
         for at in slowest {
-            all_room -= self.0[at].size * room[at];
+            all_room -= self.all[at].size * room[at];
             if all_room < 1.0
-                || self.weighed(&speeds) - self.0[at].size * speeds[at] < (1.0 - MOST_GIVEN_UP) * all
+                || self.weighed(&speeds) - self.all[at].size * speeds[at] < (1.0 - MOST_GIVEN_UP) * all
             {
                 break;
             }
@@ -125,14 +132,14 @@ impl Balance {
         }
         let at_level =
             |level: f64| Vec::from_iter(speeds.iter().zip(room).map(|(it, &room)| room.min(level * it)));
-        let (mut low, mut high) = (0.0, self.0.iter().map(Partition::steady_pace).fold(2.0, f64::max));
+        let (mut low, mut high) = (0.0, self.all.iter().map(|it| self.steady_pace(it)).fold(2.0, f64::max));
         for _ in 0..40 {
             let level = f64::midpoint(low, high);
             *(if self.weighed(&at_level(level)) < 1.0 { &mut low } else { &mut high }) = level;
         }
         let shares = Vec::from_iter(at_level(high).into_iter().map(|it| (it * 1e4).round() / 1e4));
-        let gain =
-            1.0 - self.most_load(shares.iter().copied()) / self.most_load(self.0.iter().map(|it| it.wanted));
+        let gain = 1.0
+            - self.most_load(shares.iter().copied()) / self.most_load(self.all.iter().map(|it| it.wanted));
         (gain >= LEAST_GAIN).then_some(Wanted { shares, gain })
     }
 
@@ -144,7 +151,7 @@ impl Balance {
 
     /// The tiles have moved for the `wanted` shares, and come to these.
     pub fn moved(&mut self, wanted: &[f64], shares: &[f64]) {
-        for ((it, &wanted), &share) in self.0.iter_mut().zip(wanted).zip(shares) {
+        for ((it, &wanted), &share) in self.all.iter_mut().zip(wanted).zip(shares) {
             if (share == 0.0) != (it.share == 0.0) {
                 (it.rested, it.rests) = (0, it.rests + u32::from(share == 0.0));
             }
@@ -154,16 +161,27 @@ impl Balance {
 
     /// How many times as long an epoch would take with the plan's own shares.
     pub fn relief(&self) -> f64 {
-        let planned = self.most_load(self.0.iter().map(|_| 1.0));
-        (planned / self.most_load(self.0.iter().map(|it| it.share))).max(1.0)
+        let planned = self.most_load(self.all.iter().map(|_| 1.0));
+        (planned / self.most_load(self.all.iter().map(|it| it.share))).max(1.0)
+    }
+
+    /// Where some machine slows down in every window, that one sets the pace. It should not have been given more than others.
+    fn steady_pace(&self, it: &Partition) -> f64 {
+        let doubt =
+            if it.pace < 1.0 { noise(it.seconds).max(self.surprise.sqrt()) } else { noise(it.seconds) };
+        match it.is_due() {
+            true => it.pace.min(TRIED_PACE),
+            false if ratio(it.pace, 1.0) < doubt => 1.0,
+            false => it.pace,
+        }
     }
 
     fn weighed(&self, values: &[f64]) -> f64 {
-        self.0.iter().zip(values).map(|(it, value)| it.size * value).sum()
+        self.all.iter().zip(values).map(|(it, value)| it.size * value).sum()
     }
 
     fn most_load(&self, shares: impl Iterator<Item = f64>) -> f64 {
-        self.0.iter().zip(shares).map(|(it, share)| it.steady_pace() * share).fold(0.0, f64::max)
+        self.all.iter().zip(shares).map(|(it, share)| self.steady_pace(it) * share).fold(0.0, f64::max)
     }
 }
 
@@ -216,6 +234,23 @@ mod tests {
     fn one_slow_machine_among_many_gets_nothing_and_is_tried_again_ever_more_rarely() {
         let shares = replay(12, 1.25, 40, |at, _| if at == 0 { 4.0 } else { 1.0 });
         assert_eq!(Vec::from_iter((0..40).filter(|&epoch| shares[epoch][0] > 0.0)), [0, 5, 14, 31]);
+    }
+
+    #[test]
+    fn fast_machines_get_more_only_where_paces_last() {
+        for (hiccup, most) in [(1.0, 1.2), (3.0, 1.05)] {
+            let pace = |at, epoch| {
+                if at < 8 {
+                    0.8
+                } else if at == 8 + epoch {
+                    hiccup
+                } else {
+                    1.0
+                }
+            };
+            let share = replay(64, 1.25, 6, pace)[5][0];
+            assert!((share - most).abs() < 0.05, "{share}");
+        }
     }
 
     #[test]

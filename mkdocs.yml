@@ -59,6 +59,7 @@ nav:
       - docs/ray.md
       - docs/slurm.md
       - docs/planning.md
+      - docs/shares.md
       - docs/faults.md
       - docs/etcd.md
       - docs/security.md

@@ -55,6 +55,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [planning](planning.md): the planner's search, its memory budget and its cost model.
 - [prices](prices.md): a fitted price for each kind of operation.
 - [time](time.md): an epoch's time on separate machines, and what the probe must measure.
+- [shares-follow-speed](shares-follow-speed.md): moving tiles between two epochs, the rule for shares, and what holds 128 machines back.
 - [replanning](replanning.md): changing the plan while a run trains.
 - [supply](supply.md): getting the graph to machines that share no file system.
 

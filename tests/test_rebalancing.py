@@ -1,5 +1,7 @@
 """Tiles move from slow machines to the others while the nodes live, and no bit changes."""
 
+import json
+
 import psutil
 import pytest
 
@@ -38,6 +40,9 @@ def test_a_slow_machine_gives_up_tiles_and_gets_them_back_with_no_restart(lab: L
         assert move["tiles"] > 0 and move["seconds"] > 0 and max(move["shares"].values()) <= 1.25
         before = run.events()[: run.events().index(move)]
         assert move["epoch"] in [it["epoch"] for it in before if it["event"] == "epoch_saved"]
+    plan = json.loads((run.folder / "plan.json").read_text())
+    for figure in ("bytes_between_nodes", "peak_node_bytes"):
+        assert max(it[figure] for it in run.events("epoch_saved")) <= plan[figure]
     lab.stratum("report", run)
     assert '"shares":{"m0":' in (run.folder / "report.html").read_text()
     underway.conclude()

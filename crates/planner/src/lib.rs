@@ -69,7 +69,7 @@ pub use forecast::Forecast;
 pub use page::duration;
 pub use placement::Together;
 pub use pool::{memory_bytes, refuse_without_memory};
-pub use prediction::{Item, Planned, Prediction, StageSummary};
+pub use prediction::{Bounds, Item, Planned, Prediction, StageSummary};
 pub use prices::Unit;
 pub use probe::{available_memory_bytes, cores_taken_during, free_disk_bytes, link_bytes_towards};
 pub use rebalance::{Balance, Wanted, may_rebalance, shares_of};

@@ -226,7 +226,8 @@ impl Prediction {
         let time = winner.cut.time.scaled(batches);
         let work = winner.cut.stages.iter().fold(Bill::default(), |all, stage| all + stage.time.computing);
         let moved = winner.bytes_moved_by_machine(Programs::work);
-        let heaviest = winner.bytes_moved_by_machine(Programs::heaviest_work).iter().sum::<f64>();
+        let Bounds { bytes_between_nodes, bytes_between_racks, peak_node_bytes } =
+            winner.bounds(resources, winner.cut.peak_node_bytes() + winner.wider_windows().1);
         let (total, busiest) = (moved.iter().sum::<f64>(), moved.iter().copied().fold(0.0, f64::max));
         let disks = resources.machines.iter().map(|machine| machine.hardware.disk_bytes_per_second);
         let first = resources.machines[0].hardware;
@@ -258,8 +259,8 @@ impl Prediction {
             disk_bytes_per_second: disks.fold(f64::MAX, f64::min),
             link_round_trip_ms: 1e3 * first.round_trip_seconds,
             link_core_seconds_per_gb: 1e9 * first.link_core_seconds_per_byte,
-            bytes_between_nodes: (heaviest / 2.0 * batches) as u64,
-            bytes_between_racks: (winner.bytes_between_racks(resources).min(heaviest / 2.0) * batches) as u64,
+            bytes_between_nodes,
+            bytes_between_racks,
             relays: split.sizes.racks.relays(),
             uplink_bytes_per_second: resources
                 .machines
@@ -271,7 +272,7 @@ impl Prediction {
             gradient_bytes: (winner.gradient_bytes() * batches) as u64,
             naive_bytes: (layout.naive_batch_bytes() * batches) as u64,
             busiest_machine_ratio: (busiest * f64::from(layout.placement.machines) / total).max(1.0),
-            peak_node_bytes: winner.cut.peak_node_bytes() + winner.wider_windows().1,
+            peak_node_bytes,
             cap_bytes: resources.cap_bytes,
             memory: winner.fullest_node(),
             peak_spill_bytes: winner.cut.peak_spill_bytes(),
@@ -327,7 +328,24 @@ impl Prediction {
     }
 }
 
+/// The figures of a [`Prediction`] that no epoch may exceed.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Bounds {
+    bytes_between_nodes: u64,
+    bytes_between_racks: u64,
+    peak_node_bytes: u64,
+}
+
 impl Candidate<'_> {
+    pub(crate) fn bounds(&self, resources: &Resources, peak_node_bytes: u64) -> Bounds {
+        let batches = self.layout.job.training.batches_per_epoch as f64;
+        let heaviest = self.bytes_moved_by_machine(Programs::heaviest_work).iter().sum::<f64>() / 2.0;
+        let [bytes_between_nodes, bytes_between_racks] =
+            [heaviest, self.bytes_between_racks(resources).min(heaviest)]
+                .map(|bytes| (bytes * batches) as u64);
+        Bounds { bytes_between_nodes, bytes_between_racks, peak_node_bytes }
+    }
+
     /// [`Plan::wider_window_bytes`], and the memory that those take. They never decide between plans, and leave most
     /// of what is to spare for tiles that move and for smaller machines.
     fn wider_windows(&self) -> (u32, u64) {

@@ -122,7 +122,7 @@ impl Polled {
                 replanner.on_saved(epoch);
             }
             // Only `stratum train` keeps the log.
-            replanner.rebalancer.take_moves(u64::MAX);
+            _ = (replanner.rebalancer.take_moves(u64::MAX), replanner.rebalancer.take_bounds());
             if let Some(Replanned { assignment, reason, .. }) = replanner.poll(&self) {
                 self.propose(assignment, reason)?;
             }

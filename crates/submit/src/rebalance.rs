@@ -10,15 +10,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
 use stratum_base::{NodeId, lock};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::events::Rebalanced;
 use stratum_cluster::net::{Client, Offered, Query};
 use stratum_cluster::process::background;
+use stratum_cluster::run_folder::{PLAN, RunFolder};
 use stratum_control::Carried;
 use stratum_plan::{Amendment, AmendmentId, Plan};
-use stratum_planner::{Balance, Relief, Running, Wanted, may_rebalance, shares_of};
+use stratum_planner::{Balance, Bounds, Relief, Running, Wanted, may_rebalance, shares_of};
 use stratum_protocol::{AssignmentId, Goal, Machine};
 
 use crate::counting::ClusterGraph;
@@ -56,6 +58,7 @@ type Subject = (AssignmentId, Vec<(Machine, SocketAddr)>);
 #[derive(Default)]
 struct Told {
     moves: Vec<Rebalanced>,
+    bounds: Vec<Bounds>,
     relief: Option<Relief>,
     /// Whether the agents answer, and the nodes have the room for what is wanted.
     suffices: bool,
@@ -94,6 +97,11 @@ impl Rebalancer {
     /// The moves that have followed epochs up to the `saved` one, and have not been taken.
     pub fn take_moves(&self, saved: u64) -> Vec<Rebalanced> {
         lock(&self.told).moves.extract_if(.., |it| it.epoch <= saved).collect()
+    }
+
+    /// What epochs may come to under the amendments that have been made since the last call, and are about to be offered.
+    pub fn take_bounds(&self) -> Vec<Bounds> {
+        std::mem::take(&mut lock(&self.told).bounds)
     }
 
     /// Whether moving tiles sees to slow machines, so that no new plan need resize the partitions.
@@ -246,7 +254,8 @@ impl Follower {
         for _ in 0..TRIES {
             let wanted = known.balance.wanted(room).filter(|it| it.gain * horizon >= known.pause_seconds);
             let Some(Wanted { shares, .. }) = wanted else { break };
-            if let Some(amendment) = self.running().amend(&shares, room)? {
+            if let Some((amendment, bounds)) = self.running().amend(&shares, room)? {
+                lock(&self.told).bounds.push(bounds);
                 return Ok(Some((shares, amendment)));
             }
         }
@@ -367,6 +376,15 @@ impl Follower {
         };
         self.slots().map(|(nodes, machine)| (machine.to_string(), share(nodes))).collect()
     }
+}
+
+/// Raises the figures in the run's file of its plan to some `bounds`.
+pub fn raise_bounds(folder: &RunFolder, bounds: Bounds) -> Result<()> {
+    let Some(mut plan) = folder.read::<Value>(PLAN)? else { return Ok(()) };
+    for (name, bound) in serde_json::from_value::<BTreeMap<String, u64>>(serde_json::to_value(bounds)?)? {
+        plan[&name] = plan[&name].as_u64().unwrap_or(0).max(bound).into();
+    }
+    folder.write_durably(PLAN, &plan)
 }
 
 /// Makes a reading what it was when its count began.

@@ -42,6 +42,7 @@ use crate::give_back::{leave_earlier_machines, stop_stranded};
 use crate::given::check_names_of_weights;
 use crate::machines::{check_machines, emulated_machines, plan};
 use crate::names::{check_names, record_names};
+use crate::rebalance::raise_bounds;
 use crate::replan::{Replanned, Replanner};
 use crate::restore::holdings;
 use crate::sbatch;
@@ -604,6 +605,10 @@ impl Run<'_> {
 
     fn replan(&mut self) -> Result<()> {
         self.tell_of_stragglers();
+        for bounds in self.replanner.rebalancer.take_bounds() {
+            let folder = self.session.folder.clone();
+            self.session.files.put("bounds", move || raise_bounds(&folder, bounds));
+        }
         for moved in self.replanner.rebalancer.take_moves(self.session.told().epoch) {
             self.session.record(&events::Event::Rebalanced(moved));
         }

@@ -2,16 +2,19 @@
 
 mod rule;
 
+use std::ops::Range;
+
 use anyhow::Result;
 pub use rule::{Balance, Wanted};
 use stratum_base::{Partition, Stage};
 use stratum_job::Job;
 use stratum_model::Model;
-use stratum_plan::{Amendment, Counts, Demand, Plan};
+use stratum_plan::{Amendment, Budget, Counts, Demand, Plan};
 
 use crate::candidate::Candidate;
 use crate::counting::Partitioning;
 use crate::layout::Class;
+use crate::prediction::Bounds;
 use crate::replan::{LOADED_BYTES_A_SECOND, LOADED_EDGES_A_SECOND, Running};
 use crate::search::Search;
 use crate::splits::Splits;
@@ -58,9 +61,9 @@ impl Running<'_> {
 
     /// The amendment that comes nearest to `shares`, counted over every edge. If that shows some partitions to lack the
     /// memory, there is none, and their `room` is lowered.
-    pub fn amend(self, shares: &[f64], room: &mut [f64]) -> Result<Option<Amendment>> {
+    pub fn amend(self, shares: &[f64], room: &mut [f64]) -> Result<Option<(Amendment, Bounds)>> {
         let Self { dataset, plan, .. } = self;
-        self.priced(|running, graph| {
+        self.priced(|running, search @ Search { graph, resources, .. }| {
             let owners = graph.survey().expect("it is of data").tiles.relieve(&plan.owners, shares, room);
             let mut amendment =
                 Amendment { moved: Amendment::runs(&plan.owners, &owners), ..Amendment::default() };
@@ -93,12 +96,20 @@ impl Running<'_> {
                 let blamed = if reached[at] > 1.0 { at..at + 1 } else { 0..room.len() };
                 blamed.for_each(|at| room[at] = room[at].min(f64::midpoint(1.0, reached[at].max(1.0))));
             }
-            let means = Crossing::means(&plan.racks, &counted.crossing, 1);
-            Ok(overfull.is_empty().then_some(Amendment {
-                crossing: means,
-                counts: counted.counts,
-                ..amendment
-            }))
+            if !overfull.is_empty() {
+                return Ok(None);
+            }
+            (amendment.crossing, amendment.counts) =
+                (Crossing::means(&plan.racks, &counted.crossing, 1), counted.counts);
+            let each = amendment
+                .counts
+                .iter()
+                .enumerate()
+                .flat_map(|(at, &counts)| self.budgets(running, at, counts));
+            let peak_bytes = each.map(|[first, next]| next.memory_bytes_after(&first)).max().unwrap_or(0);
+            let bounds = Candidate::running(search, resources, &amendment.applied_to(plan, &graph.meta))
+                .bounds(resources, peak_bytes);
+            Ok(Some((amendment, bounds)))
         })
     }
 
@@ -119,29 +130,43 @@ impl Running<'_> {
         (MOST_DROPPED * self.plan.listed.on(Partition(partition as u32)).len() as f64) as u64
     }
 
-    fn priced<T: Send>(self, work: impl FnOnce(&Candidate, &Splits) -> Result<T> + Send) -> Result<T> {
+    fn priced<T: Send>(self, work: impl FnOnce(&Candidate, &Search) -> Result<T> + Send) -> Result<T> {
         let Self { job, model, dataset, plan, resources, .. } = self;
         on_threads(MOST_THREADS, || {
             let graph = &Splits::of(dataset, None)?;
             let programs = &Programs::new(model.clone(), &graph.meta, job)?;
-            work(&Candidate::running(&Search { job, programs, graph, resources }, resources, plan), graph)
+            let search = &Search { job, programs, graph, resources };
+            work(&Candidate::running(search, resources, plan), search)
         })
     }
 
     /// Whether all of a partition's nodes could move to these `counts`.
-    fn fits(self, Candidate { layout, .. }: &Candidate, partition: usize, counts: Counts) -> bool {
+    fn fits(self, running: &Candidate, partition: usize, counts: Counts) -> bool {
+        let layout = &running.layout;
+        let usable = ((1.0 - SPARED) * layout.class_of(partition).allotment.memory_bytes as f64) as u64;
+        self.budgets(running, partition, counts).iter().all(|[first, next]| {
+            next.memory_bytes_after(first) <= first.memory_bytes().max(usable.saturating_sub(KEPT_BYTES))
+                && next.disk_bytes <= first.disk_bytes.max(layout.disks.spill_bytes)
+        })
+    }
+
+    /// Each of a partition's nodes' budget under the plan, and with these `counts`.
+    fn budgets(
+        self,
+        Candidate { layout, .. }: &Candidate,
+        partition: usize,
+        counts: Counts,
+    ) -> Vec<[Budget; 2]> {
         let (plan, class) = (self.plan, layout.class_of(partition));
-        plan.layers.iter().enumerate().all(|(stage, layers)| {
+        let both = |(stage, layers): (usize, &Range<usize>)| {
             let guest = plan.parked_by(Stage(stage as u32 + 1));
-            let [first, next] = [plan.counts[partition], counts].map(|worst| {
+            [plan.counts[partition], counts].map(|worst| {
                 let class = Class { worst, ..*class };
                 let demand = layout.demand(&class, stage, layers, &plan.stash[layers.clone()], guest);
                 Demand { wider_window_bytes: plan.wider_window_bytes, ..demand }.budget()
-            });
-            let usable = ((1.0 - SPARED) * class.allotment.memory_bytes as f64) as u64;
-            next.memory_bytes_after(&first) <= first.memory_bytes().max(usable.saturating_sub(KEPT_BYTES))
-                && next.disk_bytes <= first.disk_bytes.max(layout.disks.spill_bytes)
-        })
+            })
+        };
+        plan.layers.iter().enumerate().map(both).collect()
     }
 }
 

@@ -140,6 +140,8 @@ impl Balance {
         let shares = Vec::from_iter(at_level(high).into_iter().map(|it| (it * 1e4).round() / 1e4));
         let gain = 1.0
             - self.most_load(shares.iter().copied()) / self.most_load(self.all.iter().map(|it| it.wanted));
+        // A trial gains little by itself, but may show that the machine has recovered.
+        let gain = if self.all.iter().any(Partition::is_due) { gain.max(LEAST_GAIN) } else { gain };
         (gain >= LEAST_GAIN).then_some(Wanted { shares, gain })
     }
 
@@ -238,11 +240,11 @@ mod tests {
 
     #[test]
     fn fast_machines_get_more_only_where_paces_last() {
-        for (hiccup, most) in [(1.0, 1.2), (3.0, 1.05)] {
+        for (hiccup, most) in [(1.0, 1.2), (3.0, 1.0)] {
             let pace = |at, epoch| {
-                if at < 8 {
+                if at < 16 {
                     0.8
-                } else if at == 8 + epoch {
+                } else if at == 16 + epoch {
                     hiccup
                 } else {
                     1.0

@@ -329,11 +329,23 @@ impl Prediction {
 }
 
 /// The figures of a [`Prediction`] that no epoch may exceed.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Bounds {
     bytes_between_nodes: u64,
     bytes_between_racks: u64,
     peak_node_bytes: u64,
+}
+
+impl Bounds {
+    /// The greater of each figure.
+    #[must_use]
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            bytes_between_nodes: self.bytes_between_nodes.max(other.bytes_between_nodes),
+            bytes_between_racks: self.bytes_between_racks.max(other.bytes_between_racks),
+            peak_node_bytes: self.peak_node_bytes.max(other.peak_node_bytes),
+        }
+    }
 }
 
 impl Candidate<'_> {

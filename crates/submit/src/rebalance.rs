@@ -58,7 +58,8 @@ type Subject = (AssignmentId, Vec<(Machine, SocketAddr)>);
 #[derive(Default)]
 struct Told {
     moves: Vec<Rebalanced>,
-    bounds: Vec<Bounds>,
+    /// The greatest of all amendments so far, and whether that is news.
+    bounds: (Bounds, bool),
     relief: Option<Relief>,
     /// Whether the agents answer, and the nodes have the room for what is wanted.
     suffices: bool,
@@ -99,9 +100,10 @@ impl Rebalancer {
         lock(&self.told).moves.extract_if(.., |it| it.epoch <= saved).collect()
     }
 
-    /// What epochs may come to under the amendments that have been made since the last call, and are about to be offered.
-    pub fn take_bounds(&self) -> Vec<Bounds> {
-        std::mem::take(&mut lock(&self.told).bounds)
+    /// What epochs may come to under all amendments so far, if one that is about to be offered has raised that.
+    pub fn take_bounds(&self) -> Option<Bounds> {
+        let (bounds, is_news) = &mut lock(&self.told).bounds;
+        std::mem::take(is_news).then_some(*bounds)
     }
 
     /// Whether moving tiles sees to slow machines, so that no new plan need resize the partitions.
@@ -187,7 +189,10 @@ impl Follower {
             }
             let done = since[0].after_epoch + since[0].epochs;
             let left = self.running.subject.job.training.epochs.saturating_sub(done) as f64 * epoch_seconds;
-            let horizon = left.min(HORIZON.1.max(HORIZON.0 * epoch_seconds));
+            // Shares may be expected to last about as long as the present ones have.
+            let lasted =
+                if known.moved_for.is_some() { epoch_seconds.max(since[0].seconds) } else { f64::MAX };
+            let horizon = left.min(lasted).min(HORIZON.1.max(HORIZON.0 * epoch_seconds));
             let Some((wanted, amendment)) = self.next_amendment(known, horizon)? else { continue };
             let next = amendment.owners(plan);
             let tiles = owners.iter().zip(&next).filter(|(was, is)| was != is).count() as u64;
@@ -255,7 +260,8 @@ impl Follower {
             let wanted = known.balance.wanted(room).filter(|it| it.gain * horizon >= known.pause_seconds);
             let Some(Wanted { shares, .. }) = wanted else { break };
             if let Some((amendment, bounds)) = self.running().amend(&shares, room)? {
-                lock(&self.told).bounds.push(bounds);
+                let told = &mut lock(&self.told).bounds;
+                *told = (told.0.max(bounds), told.1 || told.0.max(bounds) != told.0);
                 return Ok(Some((shares, amendment)));
             }
         }

@@ -605,7 +605,7 @@ impl Run<'_> {
 
     fn replan(&mut self) -> Result<()> {
         self.tell_of_stragglers();
-        for bounds in self.replanner.rebalancer.take_bounds() {
+        if let Some(bounds) = self.replanner.rebalancer.take_bounds() {
             let folder = self.session.folder.clone();
             self.session.files.put("bounds", move || raise_bounds(&folder, bounds));
         }

@@ -191,7 +191,8 @@ impl Balance {
 mod tests {
     use super::*;
 
-    /// The shares in each of some epochs of 10 s, where `pace` is that of a partition in an epoch.
+    /// The shares in each of some epochs of 10 s, where `pace` is that of a partition in an epoch. Less than half a
+    /// share is no faster than half.
     fn replay(
         partitions: usize,
         room: f64,
@@ -200,7 +201,8 @@ mod tests {
     ) -> Vec<Vec<f64>> {
         let (mut balance, mut all) = (Balance::new(&vec![1.0; partitions]), vec![vec![1.0; partitions]]);
         for epoch in 0..epochs - 1 {
-            let loads = all[epoch].iter().enumerate().map(|(at, share)| share * pace(at, epoch));
+            let loads =
+                all[epoch].iter().enumerate().map(|(at, share)| f64::max(*share, 0.5) * pace(at, epoch));
             balance.observe(&Vec::from_iter(loads), 10.0);
             let next = balance.wanted(&vec![room; partitions]).map_or(all[epoch].clone(), |it| it.shares);
             balance.moved(&next, &next);
@@ -240,7 +242,7 @@ mod tests {
 
     #[test]
     fn fast_machines_get_more_only_where_paces_last() {
-        for (hiccup, most) in [(1.0, 1.2), (3.0, 1.0)] {
+        for (hiccup, most) in [(1.0, 1.25), (3.0, 1.0)] {
             let pace = |at, epoch| {
                 if at < 16 {
                     0.8
@@ -250,8 +252,8 @@ mod tests {
                     1.0
                 }
             };
-            let share = replay(64, 1.25, 6, pace)[5][0];
-            assert!((share - most).abs() < 0.05, "{share}");
+            let shares = &replay(64, 1.25, 6, pace)[5];
+            assert!((shares[0] / shares[63] - most).abs() < 0.01, "{shares:?}");
         }
     }
 

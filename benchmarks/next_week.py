@@ -5,6 +5,7 @@
 Week 1 lacks a random 2% of the vertices, and week 2 has all, in other rows. A run trains on week 1,
 and others go on from it on week 2. Each prints the filtered MRR of its first epochs: on all of week
 2's validation pairs, and on week 1's alone, which compare with the old run's.
+To judge them by, one run goes on with week 1, and one starts cold.
 """
 
 import argparse
@@ -94,6 +95,8 @@ if __name__ == "__main__":
 
     first = imported(source, folder / "week1", {"train": new, "val": new, "test": new})
     old = show("week 1", job(first, folder / "old", OLD_EPOCHS, 5))
+    same = job(first, folder / "same", OLD_EPOCHS + NEW_EPOCHS, 1)
+    show("week 1 again", same, from_run=old.path)
     for title, held_out in [("week 1's pairs", new), ("all pairs", none)]:
         lacks = {"train": none, "val": held_out, "test": held_out}
         second = imported(source, folder / f"week2, {title}", lacks, like=first)

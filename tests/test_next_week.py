@@ -14,6 +14,7 @@ from stratum import Dataset
 from test_from import contents, reference_from, successor
 from test_like import NEW, OLD
 from test_passes import job_by_hand, join
+from test_supply import bucket  # noqa: F401
 from weeks import CLASSES, RELATIONS, imported, with_kinds, with_labels, with_pairs
 
 LEARNED = {"embeddings": "learned", "num_layers": 2}
@@ -143,6 +144,11 @@ def test_weeks_may_be_skipped_and_chained_through_kills_and_backups(lab):
         lab, new, with_kinds(lab, range(5, 55), NEW), training={"epochs": 10, "backup": None}
     )
     assert "after epoch 9" in lab.stratum("train", last, "--from", new.run).stderr
+    lower = successor(lab, last, 11, optimizer={"lr": 0.001})
+    assert "warning: the new run" not in lab.stratum("train", lower, "--from", last.run).stderr
+    for run, epoch in [(last.run, 0), (lower.run, 8)]:
+        refusal = lab.stratum("export", run, "out", "--epoch", epoch, code=2).stderr
+        assert "older dataset" in refusal and "begin at 9" in refusal
 
 
 def test_on_machines_that_are_started_by_hand(lab):
@@ -152,6 +158,17 @@ def test_on_machines_that_are_started_by_hand(lab):
     new = next_week(lab, old, with_labels(lab, NEW, 1), training={"epochs": 30})
     join(lab, new, train := lab.start("train", new, "--from", old.run), "cd")
     train.finish()
+    assert new.run.history() == reference_from(lab, new, old).history()
+
+
+def test_with_both_datasets_in_a_bucket(lab, bucket):  # noqa: F811
+    shutil.copytree(first := imported(lab, with_labels(lab, OLD)), bucket / "first")
+    lab.train(old := lab.job("s3://graphs/first", model=LEARNED))
+    new = next_week(lab, old, with_labels(lab, NEW, 1))
+    here = imported(lab, with_labels(lab, NEW, 1), "--like", first)
+    assert Dataset(here).seal == Dataset(new.tables["dataset"]).seal
+    shutil.copytree(here, bucket / "second")
+    lab.stratum("train", new.update(dataset="s3://graphs/second"), "--from", old.run)
     assert new.run.history() == reference_from(lab, new, old).history()
 
 

@@ -334,6 +334,11 @@ pub(super) fn saved_record(archive: &Archive, epoch: Epoch) -> Result<Record> {
         ensure!(archive.saved.is_latest(), "epoch {epoch} cannot be found: {}. Try again", archive.doubt());
         bad_input!("epoch {epoch} is not saved; the latest is {}", archive.saved.epoch());
     }
+    if let Some(first) = archive.first_on_dataset().filter(|&first| epoch < first) {
+        bad_input!(
+            "epoch {epoch} is of the run on an older dataset that this one went on from; its own begin at {first}"
+        );
+    }
     match archive.record_covering(epoch, STORE_SCAN) {
         Some(record) if record.epoch == epoch => Ok(record),
         Some(next) => bad_input!(

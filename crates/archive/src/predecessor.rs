@@ -74,6 +74,13 @@ pub struct Predecessor {
     pub growth: Option<Growth>,
 }
 
+impl Archive {
+    /// [`Inherited::first_on_dataset`].
+    pub(crate) fn first_on_dataset(&self) -> Option<Epoch> {
+        self.assignment.as_ref()?.standing().subject.inherited.as_ref()?.first_on_dataset
+    }
+}
+
 impl Predecessor {
     /// Finds an epoch of `run` for the new `subject`. The caller judges whether that suits the [old](Self::old) one.
     pub fn open(run: &Path, epoch: Which, subject: &Subject) -> Result<Self> {
@@ -149,6 +156,7 @@ impl Predecessor {
             epoch,
             weights_sha256,
             lost: self.lost.clone(),
+            first_on_dataset: self.growth.as_ref().map(|_| epoch).or(self.archive.first_on_dataset()),
         }
     }
 
@@ -297,11 +305,9 @@ impl Predecessor {
             oldest = if Some(before) == best || copy(before)? { before } else { oldest };
             first = saved_record(&self.archive, before)?.first_epoch();
         }
-        for epoch in [0]
-            .into_iter()
-            .chain(last.keeping().bests())
-            .filter(|&epoch| epoch < first && Some(epoch) != best)
-        {
+        for epoch in [0].into_iter().chain(last.keeping().bests()).filter(|&epoch| {
+            epoch < first && Some(epoch) != best && Some(epoch) >= self.archive.first_on_dataset()
+        }) {
             copy(epoch)?;
         }
         self.lost =

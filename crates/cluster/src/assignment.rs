@@ -84,6 +84,9 @@ pub struct Inherited {
     /// Epoch 0 and the best, if the other run had lost them. Nothing of this run misses them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lost: BTreeSet<Epoch>,
+    /// Set if the epochs before this one were trained on another dataset, and so were not taken over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_on_dataset: Option<Epoch>,
 }
 
 /// A bundled etcd, as the submitter founded it. Only etcd itself knows who its members are since.

@@ -113,6 +113,11 @@ impl Part {
         Self::tile_rows(meta, table, meta.tile_of(rows.start)).find(has_first).unwrap_or_else(|| self.clone())
     }
 
+    /// Its tile, if it is only some rows of a [unit](Self::unit). The source must send all of that to have them checked.
+    pub fn tile_around(&self, meta: &Meta) -> Option<TileId> {
+        self.rows().filter(|_| self.unit(meta) != *self).map(|(_, rows)| meta.tile_of(rows.start))
+    }
+
     /// What a mirror of a vertex needs.
     pub fn vertex(id: u32) -> impl Iterator<Item = Self> {
         mirror_rows::TABLES.into_iter().map(move |table| Self(Kind::Rows(table, id..id + 1)))

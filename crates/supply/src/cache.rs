@@ -1,6 +1,6 @@
 //! One machine's partial copy: filling it, repairing it, serving it and clearing it out.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -132,7 +132,8 @@ impl TileCache {
         let copy = self.reopen(&fetcher)?;
         let meta = copy.dataset().meta();
         self.fetch_tiles(&copy, &fetcher, shares, tiles)?;
-        self.fetch(&copy, &fetcher, &[(&shares.holders[0][0], Part::ranking(meta, shares.hubs).collect())])?;
+        let ranking = Part::ranking(meta, shares.hubs).collect();
+        self.fetch(&copy, &fetcher, None, &[(&shares.holders[0][0], ranking)])?;
         let mirrors = [&copy.hubs_next_to(tiles, shares.hub_degree)?, listed].concat();
         copy.add_mirrors(&mirrors)?;
         let copy = self.reopen(&fetcher)?;
@@ -204,13 +205,7 @@ impl TileCache {
                 let copy = self.open(&fetcher)?;
                 Part::check_batch(copy.dataset(), parts)?;
                 request.answer_from_copy(&copy).or_else(|_| {
-                    // The seeder needs all of the tile, so it may as well keep what a row is checked with.
-                    let mut wanted = Vec::new();
-                    for unit in parts.iter().map(|part| part.whole().unit(copy.dataset().meta())) {
-                        wanted.extend((!wanted.contains(&unit)).then_some(unit));
-                    }
-                    batches(copy.dataset(), &wanted)
-                        .try_for_each(|batch| self.fetch_batch(&copy, &fetcher, batch, Supplier::WHOLE))?;
+                    self.seed(&copy, &fetcher, parts)?;
                     request.answer_from_copy(&copy)
                 })
             }
@@ -219,6 +214,16 @@ impl TileCache {
                 request.answer_from_copy(&copy.map_err(|_| anyhow!("it has no tiles"))?)
             }
         }
+    }
+
+    /// Takes some parts from the source, and keeps all that they are checked with for whoever asks next.
+    fn seed(&self, copy: &PartialCopy, fetcher: &Fetcher, parts: &[Part]) -> Result<()> {
+        let mut wanted = Vec::new();
+        for unit in parts.iter().map(|part| part.whole().unit(copy.dataset().meta())) {
+            wanted.extend((!wanted.contains(&unit)).then_some(unit));
+        }
+        batches(copy.dataset(), &wanted)
+            .try_for_each(|batch| self.fetch_batch(copy, fetcher, batch, Supplier::WHOLE))
     }
 
     fn open(&self, fetcher: &Fetcher) -> Result<Arc<PartialCopy>> {
@@ -275,11 +280,19 @@ impl TileCache {
         let mut groups = shares.by_seeder(parts);
         let own = groups.partition_point(|&(seeder, _)| seeder < self.machine.as_str());
         groups.rotate_left(own);
-        self.fetch(copy, fetcher, &groups)
+        self.fetch(copy, fetcher, Some(shares), &groups)
     }
 
     /// Fetches what is missing of each seeder's parts.
-    fn fetch(&self, copy: &PartialCopy, fetcher: &Fetcher, groups: &[(&str, Vec<Part>)]) -> Result<()> {
+    ///
+    /// If a seeder fails, its deputies in `shares` give single rows. Each machine would else take their whole tiles from the source.
+    fn fetch(
+        &self,
+        copy: &PartialCopy,
+        fetcher: &Fetcher,
+        shares: Option<&Shares>,
+        groups: &[(&str, Vec<Part>)],
+    ) -> Result<()> {
         let all = groups
             .iter()
             .flat_map(|(seeder, parts)| batches(copy.dataset(), parts).map(move |it| (*seeder, it)));
@@ -288,13 +301,38 @@ impl TileCache {
             if missing.is_empty() {
                 return Ok(());
             }
-            let seeder = (seeder != self.machine).then(|| Supplier::Seeder(seeder.to_owned()));
-            self.fetch_batch(
-                copy,
-                fetcher,
-                &missing,
-                seeder.into_iter().chain(Supplier::WHOLE).chain(fetcher.holders()),
-            )
+            let meta = copy.dataset().meta();
+            let deputy_of = |part: &Part| {
+                shares.filter(|_| seeder != self.machine)?.deputy(seeder, part.tile_around(meta)?)
+            };
+            let fetch_from = |seeders: &[&str], parts: &[Part]| {
+                let seeders =
+                    seeders.iter().filter(|it| **it != self.machine).map(|&it| Supplier::Seeder(it.into()));
+                self.fetch_batch(
+                    copy,
+                    fetcher,
+                    parts,
+                    seeders.chain(Supplier::WHOLE).chain(fetcher.holders()),
+                )
+            };
+            if missing.iter().all(|part| deputy_of(part).is_none()) {
+                return fetch_from(&[seeder], &missing);
+            }
+            let ask_seeder = || self.fetch_batch(copy, fetcher, &missing, [Supplier::Seeder(seeder.into())]);
+            if fetcher.is_likely_there(seeder) && ask_seeder().is_ok() {
+                return Ok(());
+            }
+            let mut by_deputy = BTreeMap::<_, Vec<Part>>::new();
+            missing.iter().for_each(|part| by_deputy.entry(deputy_of(part)).or_default().push(part.clone()));
+            by_deputy.into_iter().try_for_each(|(deputy, parts)| {
+                if deputy == Some(&self.machine)
+                    && self.seed(copy, fetcher, &parts).is_ok()
+                    && copy.missing(parts.iter().cloned()).is_empty()
+                {
+                    return Ok(());
+                }
+                fetch_from(&Vec::from_iter(deputy.into_iter().chain([seeder])), &parts)
+            })
         })
     }
 
@@ -334,7 +372,12 @@ impl TileCache {
         let (dataset, mut ranks) = (copy.dataset(), 1024);
         self.digests(&copy, &fetcher)?;
         loop {
-            self.fetch(&copy, &fetcher, &[(&self.machine, Part::ranking(dataset.meta(), ranks).collect())])?;
+            self.fetch(
+                &copy,
+                &fetcher,
+                None,
+                &[(&self.machine, Part::ranking(dataset.meta(), ranks).collect())],
+            )?;
             if ranks >= dataset.meta().vertices || dataset.degree_at_rank(ranks as u32)? <= hub_degree {
                 return Ok(EdgeStream { copy, fetcher });
             }

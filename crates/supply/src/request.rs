@@ -210,6 +210,11 @@ impl<'a> Fetcher<'a> {
         )
     }
 
+    /// Whether a machine is asked before all others.
+    pub fn is_likely_there(&self, machine: &str) -> bool {
+        !self.is_slow(&Supplier::Seeder(machine.into())) && !self.sources.network.has_no_slot(machine)
+    }
+
     fn is_slow(&self, supplier: &Supplier) -> bool {
         lock(&self.slow).iter().any(|name| name == supplier.name())
     }

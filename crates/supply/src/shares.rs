@@ -6,6 +6,8 @@ use stratum_base::{Partition, TileId};
 
 /// Consecutive tiles go to the same seeder in runs of this many, which keeps reads from the source long.
 const SEEDED_RUN: u32 = 16;
+/// With fewer partitions, deputies would spare the source little, and each would keep much that no plan has counted.
+const FEWEST_FOR_DEPUTIES: usize = 4;
 
 /// A plan, as far as the dataset is concerned.
 #[derive(Clone, Debug)]
@@ -30,6 +32,13 @@ impl Shares {
             .filter(|&(_, &owner)| owner == partition)
             .map(|(tile, _)| tile)
             .collect()
+    }
+
+    /// Who seeds a tile while its `seeder` does not answer. All machines name the same, and its tiles are spread over all others.
+    pub(crate) fn deputy(&self, seeder: &str, tile: TileId) -> Option<&str> {
+        let first = tile.index() % self.holders.len();
+        let mut all = self.holders.iter().cycle().skip(first).take(self.holders.len()).flatten();
+        all.find(|it| *it != seeder).map(String::as_str).filter(|_| self.holders.len() >= FEWEST_FOR_DEPUTIES)
     }
 
     /// Groups things by the seeder of their tile, and by partition so that any holder has a whole group.

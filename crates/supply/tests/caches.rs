@@ -220,6 +220,18 @@ fn a_newcomer_gets_a_lost_machines_tiles_without_the_submitter() {
 }
 
 #[test]
+fn a_lost_seeders_tiles_leave_the_source_once_for_all_who_mirror_their_rows() {
+    let mut site = Site::new(6, 1);
+    site.shares.listed = vec![Vec::from_iter((0..30_000).step_by(100)); 6];
+    site.gone.lock().unwrap().push(Some("m5"));
+    (0..5).for_each(|at| site.fill(&format!("m{at}"), at).unwrap());
+    let (sent_bytes, meta) = (site.submitted_bytes.load(Ordering::Relaxed), site.dataset.meta());
+    let parts = (0..meta.tiles()).flat_map(|tile| Part::tile(meta, TileId(tile)));
+    let whole_bytes: u64 = parts.map(|part| part.bytes(&site.dataset)).sum();
+    assert!(sent_bytes < whole_bytes * 105 / 100, "{sent_bytes} of {whole_bytes}");
+}
+
+#[test]
 fn a_source_that_is_mended_with_new_files_is_served() {
     let mut site = Site::new(1, 1);
     let (file, draft) = (site.dataset.folder().join("features.bin"), site.folder.path().join("draft"));

@@ -486,6 +486,18 @@ fn address_space_limit() -> u64 {
     rustix::process::getrlimit(rustix::process::Resource::As).current.unwrap_or(u64::MAX)
 }
 
+/// With small pages, nearly every lookup in a large table also misses the cache of addresses.
+pub(crate) fn prefer_huge_pages<T>(memory: &mut [T]) {
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+    let start = memory.as_mut_ptr().cast::<u8>();
+    let skipped = start.align_offset(HUGE_PAGE_BYTES);
+    let bytes = size_of_val(memory).saturating_sub(skipped) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    if bytes > 0 {
+        // SAFETY: the range lies within `memory`, and this advice changes no content. A refusal costs only time.
+        unsafe { libc::madvise(start.wrapping_add(skipped).cast(), bytes, libc::MADV_HUGEPAGE) };
+    }
+}
+
 /// glibc reserves 64 MB of address space for each thread's arena, which a cap on address space counts, and keeps
 /// freed memory in each. One arena costs time, as all threads wait for its lock.
 fn share_one_malloc_arena() {

@@ -2,10 +2,13 @@
 //! if they fit a task. Results are the same either way.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
 use bytemuck::{Pod, Zeroable, cast};
+use rayon::prelude::*;
 
+use super::passes::{all_below, scattered, tabulate, totals};
 use crate::tasks::{Blob, Files, Note, Output, Steps, group_by};
 
 /// Stands for no vertex.
@@ -343,10 +346,8 @@ impl Links {
         }
 
         steps.workspace.check_room_for_arrays(count.into(), 4)?;
-        let mut loads = vec![0u32; count as usize];
-        for (vertex, &row) in (0..).zip(name).filter(|(_, row)| **row != NONE) {
-            loads[row as usize] = loads[row as usize].saturating_add(self.degree(vertex) as u32);
-        }
+        let add = |load: &mut u32, vertex| *load = load.saturating_add(self.degree(vertex) as u32);
+        let loads = totals(count, name, add);
         let rows = steps.workspace.buckets(count, 1, |row| 12 * u64::from(loads[row as usize]) + 16);
         drop(loads);
         let (tasks, mut files) = (self.tasks(steps, 0..self.vertices()), Vec::new());
@@ -380,20 +381,31 @@ impl Links {
     /// links are left out, which makes every level much smaller than the last.
     pub fn contract(&self, steps: &Steps, cluster_of: &[u32]) -> Result<(Self, Vec<u32>)> {
         steps.workspace.check_room_for_arrays(self.vertices().into(), 8)?;
-        let linked = || (0..self.vertices()).filter(|&vertex| self.degree(vertex) > 0).map(|it| it as usize);
-        let mut coarse_of = vec![NONE; cluster_of.len()];
-        linked().for_each(|vertex| coarse_of[cluster_of[vertex] as usize] = 0);
-        let clusters = Vec::from_iter((0..self.vertices()).filter(|&it| coarse_of[it as usize] != NONE));
-        (0..).zip(&clusters).for_each(|(coarse, &cluster)| coarse_of[cluster as usize] = coarse);
+        let is_linked = |vertex: u32| self.degree(vertex) > 0;
+        // It has 1 more than a cluster's vertex in the new graph, so that 0 becomes `NONE`.
+        let mut clusters = Vec::new();
+        let coarse_of = scattered(cluster_of.len(), |coarse_of| {
+            let entry = |cluster: u32| &coarse_of[cluster as usize];
+            // Writing again would take a large cluster's entry from one core's cache to the next.
+            let unmarked = |it: u32| {
+                Some(entry(cluster_of[it as usize])).filter(|entry| is_linked(it) && entry.load(Relaxed) == 0)
+            };
+            all_below(self.vertices()).filter_map(unmarked).for_each(|entry| entry.store(1, Relaxed));
+            clusters = all_below(self.vertices()).filter(|&it| entry(it).load(Relaxed) > 0).collect();
+            all_below(clusters.len() as u32)
+                .for_each(|it| entry(clusters[it as usize]).store(it + 1, Relaxed));
+        });
         steps.workspace.check_room_for_arrays(self.vertices().into(), 4)?;
-        let name = Vec::from_iter(cluster_of.iter().map(|&cluster| coarse_of[cluster as usize]));
+        let name =
+            tabulate(self.vertices(), |it| coarse_of[cluster_of[it as usize] as usize].wrapping_sub(1));
         drop(coarse_of);
 
         let outward = |own: u32| move |other: u32| if other == own { NONE } else { other };
         let mut coarse = self.renamed(steps, clusters.len() as u32, &name, outward)?;
         steps.workspace.check_room_for_arrays(clusters.len() as u64, 8)?;
-        let mut volumes = vec![0.0; clusters.len()];
-        linked().for_each(|vertex| volumes[name[vertex] as usize] += f64::from(self.volumes[vertex]));
+        let volume_of = |vertex: u32| if is_linked(vertex) { self.volumes[vertex as usize] } else { 0.0 };
+        let volumes =
+            totals(clusters.len() as u32, &name, |sum: &mut f64, it| *sum += f64::from(volume_of(it)));
         coarse.volumes.iter_mut().zip(volumes).for_each(|(volume, sum)| *volume = sum as f32);
         Ok((coarse, clusters))
     }

@@ -4,10 +4,13 @@
 //! order. Batches depend on the graph alone, so it changes nothing how many threads or hosts share one.
 
 use anyhow::Result;
+use rayon::prelude::*;
 
 use super::links::{Link, Links, NONE, Sums, Window};
+use super::passes::{all_below, look_up, tabulate, totals};
 use super::scramble;
 use crate::tasks::Steps;
+use crate::workspace::PASS_ROWS;
 
 /// A pass has this many batches, so that few neighbours choose at the same time.
 const BATCHES: u32 = 32;
@@ -47,7 +50,7 @@ impl Rules {
 /// The community of each vertex, as a number below the number of vertices.
 pub(super) fn communities(steps: &Steps, graph: &Links, rules: Rules) -> Result<Vec<u32>> {
     steps.workspace.check_room_for_arrays(graph.vertices().into(), 12)?;
-    let mut cluster_of: Vec<u32> = (0..graph.vertices()).collect();
+    let mut cluster_of = tabulate(graph.vertices(), |vertex| vertex);
     if improve(steps, graph, &mut cluster_of, 1.0, MERGING_PASSES, rules)? == 0 {
         return Ok(cluster_of);
     }
@@ -55,12 +58,13 @@ pub(super) fn communities(steps: &Steps, graph: &Links, rules: Rules) -> Result<
     if coarse.vertices() == graph.vertices() {
         return Ok(cluster_of);
     }
-    let merged = communities(steps, &coarse, rules)?;
+    let mut merged = communities(steps, &coarse, rules)?;
     drop(coarse);
     steps.workspace.check_room_for_arrays(graph.vertices().into(), 8)?;
-    let mut merged_into: Vec<u32> = (0..graph.vertices()).collect();
-    clusters.iter().zip(merged).for_each(|(&own, into)| merged_into[own as usize] = clusters[into as usize]);
-    cluster_of.iter_mut().for_each(|cluster| *cluster = merged_into[*cluster as usize]);
+    let mut merged_into = tabulate(graph.vertices(), |cluster| cluster);
+    look_up(&mut merged, &clusters);
+    clusters.iter().zip(merged).for_each(|(&own, into)| merged_into[own as usize] = into);
+    look_up(&mut cluster_of, &merged_into);
     drop((merged_into, clusters));
     improve(steps, graph, &mut cluster_of, 1.0, REFINING_PASSES, rules)?;
     Ok(cluster_of)
@@ -92,9 +96,9 @@ pub(super) fn places(
             Rules { most_volume: f64::INFINITY, ..rules },
         )?;
         let parent_places = places(steps, &coarse, &parent_of, resolution / 2.0, rules)?;
-        order.sort_unstable_by_key(|&child| (parent_places[parent_of[child as usize] as usize], child));
+        order.par_sort_unstable_by_key(|&child| (parent_places[parent_of[child as usize] as usize], child));
     }
-    let mut places = Vec::from_iter((0..graph.vertices()).map(|cluster| spread(cluster, graph.vertices())));
+    let mut places = tabulate(graph.vertices(), |cluster| spread(cluster, graph.vertices()));
     for (rank, child) in (0..).zip(order) {
         places[clusters[child as usize] as usize] = spread(rank, coarse.vertices());
     }
@@ -110,13 +114,11 @@ fn improve(
     passes: u32,
     Rules { batches, most_volume }: Rules,
 ) -> Result<u64> {
-    let mut state =
-        Clusters { volumes: vec![0.0; cluster_of.len()], cluster_of, resolution, most_volume, graph };
-    for (&cluster, &volume) in state.cluster_of.iter().zip(&graph.volumes) {
-        state.volumes[cluster as usize] += f64::from(volume);
-    }
+    let add = |sum: &mut f64, vertex: u32| *sum += f64::from(graph.volumes[vertex as usize]);
+    let volumes = totals(graph.vertices(), cluster_of, add);
+    let mut state = Clusters { volumes, cluster_of, resolution, most_volume, graph };
     let (vertices, batch) = (graph.vertices(), graph.vertices().div_ceil(batches).max(1));
-    let linked = (0..vertices).filter(|&vertex| graph.degree(vertex) > 0).count() as u64;
+    let linked = all_below(vertices).filter(|&vertex| graph.degree(vertex) > 0).count() as u64;
     let (mut all_moves, mut scratch, mut chosen) = (0, Scratch::default(), Vec::new());
     for _ in 0..passes {
         let mut moves = 0;
@@ -206,15 +208,23 @@ impl Clusters<'_> {
     /// Makes each move unless its cluster has since filled up or mostly left, or two vertices would swap places for ever. Returns how
     /// many were made.
     fn apply(&mut self, moves: &[Move], seen_volumes: &mut Vec<f64>) -> u64 {
-        seen_volumes.extend(moves.iter().map(|&[_, to]| self.volumes[to as usize]));
+        let seen = moves.par_iter().with_min_len(PASS_ROWS).map(|&[_, to]| self.volumes[to as usize]);
+        seen.collect_into_vec(seen_volumes);
         let mut made = 0;
-        for (&[vertex, to], seen) in moves.iter().zip(seen_volumes.drain(..)) {
-            if self.volumes[to as usize] >= seen / 2.0 && self.has_room(to, vertex) {
-                let from = std::mem::replace(&mut self.cluster_of[vertex as usize], to);
-                let volume = f64::from(self.graph.volumes[vertex as usize]);
-                self.volumes[from as usize] -= volume;
-                self.volumes[to as usize] += volume;
-                made += 1;
+        for (some, seen) in moves.chunks(Self::LOOKAHEAD / 4).zip(seen_volumes.chunks(Self::LOOKAHEAD / 4)) {
+            // Each move depends on those before it. This has their volumes in the cache by then.
+            let volume_bits = |cluster: u32| self.volumes[cluster as usize].to_bits();
+            let touch =
+                |&[vertex, to]: &Move| volume_bits(to) | volume_bits(self.cluster_of[vertex as usize]);
+            std::hint::black_box(some.iter().fold(0, |all, it| all | touch(it)));
+            for (&[vertex, to], seen) in some.iter().zip(seen) {
+                if self.volumes[to as usize] >= seen / 2.0 && self.has_room(to, vertex) {
+                    let from = std::mem::replace(&mut self.cluster_of[vertex as usize], to);
+                    let volume = f64::from(self.graph.volumes[vertex as usize]);
+                    self.volumes[from as usize] -= volume;
+                    self.volumes[to as usize] += volume;
+                    made += 1;
+                }
             }
         }
         made

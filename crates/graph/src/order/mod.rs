@@ -7,10 +7,10 @@
 
 mod links;
 mod louvain;
+mod passes;
 
 use std::io::Write;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use anyhow::Result;
 use bytemuck::cast_slice;
@@ -18,8 +18,10 @@ use rayon::prelude::*;
 
 use crate::import::{Census, Neighbours};
 use crate::tasks::{Results, Step, Steps, group_by};
-use crate::workspace::{PASS_ROWS, Workspace, runs};
+use crate::workspace::{Workspace, prefer_huge_pages, runs};
 use links::{LINK_BYTES, Link, Links, Lists, NONE};
+use passes::{all_below, totals};
+pub(crate) use passes::{inverse, scattered};
 
 /// A vertex with this many times the mean degree says nothing about communities, and is left out.
 const GIANT_FACTOR: u64 = 1024;
@@ -45,22 +47,6 @@ pub(crate) fn by_communities(
     Ok(order)
 }
 
-/// Where each value of a permutation is.
-pub(crate) fn inverse(order: &[u32]) -> Vec<u32> {
-    scattered(order.len(), |positions| {
-        let values = order.par_iter().enumerate().with_min_len(PASS_ROWS);
-        values.for_each(|(position, &value)| positions[value as usize].store(position as u32, Relaxed))
-    })
-}
-
-/// So many numbers, which many threads `fill` in any order.
-pub(crate) fn scattered(count: usize, fill: impl FnOnce(&[AtomicU32])) -> Vec<u32> {
-    // Neither conversion touches the memory.
-    let all = Vec::from_iter(vec![0; count].into_iter().map(AtomicU32::new));
-    fill(&all);
-    all.into_iter().map(AtomicU32::into_inner).collect()
-}
-
 fn scramble(value: u32) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&value.to_le_bytes())
 }
@@ -73,7 +59,9 @@ fn weigh_edges(steps: &Steps, census: &Census, neighbours: &Neighbours) -> Resul
     let degrees = census.degrees_by_position();
     let giant_degree = GIANT_FACTOR * (2 * census.edges.div_ceil(degrees.len() as u64)).max(8);
     let scale_of = |degree: u64| if degree > giant_degree { 0.0 } else { (degree as f32).sqrt().recip() };
-    let scales: Vec<f32> = degrees.map(scale_of).collect();
+    let mut scales = Vec::with_capacity(degrees.len());
+    prefer_huge_pages(scales.spare_capacity_mut());
+    scales.par_extend(degrees.map(scale_of));
     let written = steps.run("weighing edges", &neighbours.buckets, |buckets, output| {
         let (rows, mut kept) = (&buckets[0].rows, Vec::<[u32; 2]>::new());
         for bucket in buckets {
@@ -129,10 +117,9 @@ impl Communities {
         let places = louvain::places(steps, &graph, &community_of, 1.0, rules)?;
 
         steps.workspace.check_room_for_arrays(graph.vertices().into(), 8)?;
-        let mut sizes = vec![0; community_of.len()];
-        community_of.iter().for_each(|&community| sizes[community as usize] += 1);
-        let mut all = Vec::from_iter((0..graph.vertices()).filter(|&it| sizes[it as usize] > 0));
-        all.sort_unstable_by_key(|&community| (places[community as usize], community));
+        let sizes = totals(graph.vertices(), &community_of, |size: &mut u32, _| *size += 1);
+        let mut all: Vec<u32> = all_below(graph.vertices()).filter(|&it| sizes[it as usize] > 0).collect();
+        all.par_sort_unstable_by_key(|&community| (places[community as usize], community));
         drop(places);
         let (mut next, mut open, mut start) = (sizes, Vec::new(), 0);
         for community in all {

@@ -61,7 +61,7 @@ impl IdMap {
 
     fn of_size(count: usize) -> Self {
         let mut slots = Vec::with_capacity(count);
-        prefer_huge_pages(slots.spare_capacity_mut());
+        crate::workspace::prefer_huge_pages(slots.spare_capacity_mut());
         slots.par_extend((0..count).into_par_iter().with_min_len(PASS_ROWS).map(|_| Slot::default()));
         Self { slots }
     }
@@ -148,16 +148,6 @@ impl IdMap {
             at = self.after(at);
         }
     }
-}
-
-/// With small pages, nearly every lookup in a large table also misses the cache of addresses.
-fn prefer_huge_pages<T>(memory: &mut [T]) {
-    const HUGE_PAGE_BYTES: usize = 2 << 20;
-    let start = memory.as_mut_ptr().cast::<u8>();
-    let skipped = start.align_offset(HUGE_PAGE_BYTES);
-    let bytes = size_of_val(memory).saturating_sub(skipped) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-    // SAFETY: the range is empty or lies within `memory`, and this advice changes no content. A refusal costs only time.
-    unsafe { libc::madvise(start.wrapping_add(skipped).cast(), bytes, libc::MADV_HUGEPAGE) };
 }
 
 #[test]

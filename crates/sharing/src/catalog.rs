@@ -41,16 +41,12 @@ impl Catalog {
     }
 
     /// The outputs that the loss of one more worker could take along, with those who have them. The first is to copy it.
-    ///
-    /// The leader's copy is enough by itself, as nothing goes on without the leader.
     pub fn at_risk(&self, roster: &Roster) -> Vec<(String, Vec<Peer>)> {
         let mut found = Vec::new();
         for (folder, tasks) in &self.holders {
             for (task, holders) in tasks {
                 let present = || holders.iter().filter_map(|&id| roster.find(id));
-                let is_safe = present().any(|it| Some(it.id) == roster.leader)
-                    || present().filter(|it| !it.is_leaving).count() > 1;
-                if !is_safe && present().next().is_some() {
+                if !are_enough(holders, roster) && present().next().is_some() {
                     let mut present = Vec::from_iter(present());
                     present.sort_by_key(|it| it.is_leaving);
                     found.push((format!("{folder}/{task}"), present));
@@ -59,6 +55,12 @@ impl Catalog {
         }
         found
     }
+}
+
+/// Whether an output with these holders outlives any one worker. The leader's copy does, as nothing goes on without the leader.
+pub(crate) fn are_enough(holders: &[MemberId], roster: &Roster) -> bool {
+    let staying = holders.iter().filter(|&&id| roster.find(id).is_some_and(|it| !it.is_leaving));
+    roster.leader.is_some_and(|it| holders.contains(&it)) || staying.count() > 1
 }
 
 #[test]

@@ -18,7 +18,7 @@ use stratum_graph::{Dealt, FolderStore, Meeting, Sharing, TaskRequest, TaskStore
 use stratum_wire::{Credentials, Link, is_this_host};
 
 use crate::Wire;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, are_enough};
 use crate::deal::Deal;
 use crate::disk::{Disk, check_name, split};
 use crate::links::Links;
@@ -47,6 +47,8 @@ struct State {
     members: BTreeMap<MemberId, Session>,
     version: u64,
     catalog: Catalog,
+    /// No output has come to be at risk since the catalog was last gone through, which holds up everyone.
+    is_all_safe: bool,
     /// The steps that are under way, by their record.
     deals: HashMap<String, Deal>,
     /// How many processes took part in the last step.
@@ -107,8 +109,14 @@ impl Leader {
                 drop(state);
                 return self.record(name, member);
             }
-            Request::Holds(name, holders) => holders.into_iter().for_each(|it| state.catalog.add(&name, it)),
-            Request::Lacks(name, holder) => state.catalog.forget(&name, holder),
+            Request::Holds(name, holders) => {
+                state.is_all_safe &= are_enough(&holders, &self.view.roster());
+                holders.into_iter().for_each(|it| state.catalog.add(&name, it));
+            }
+            Request::Lacks(name, holder) => {
+                state.is_all_safe = false;
+                state.catalog.forget(&name, holder);
+            }
             Request::Locate(folder) if state.catalog.is_removed(&folder) => return Ok(Answer::Removed),
             Request::Locate(folder) => {
                 return Ok(Answer::Located((*self.view.roster()).clone(), state.catalog.locate(&folder)));
@@ -273,7 +281,7 @@ impl Leader {
     }
 
     fn publish(&self, state: &mut State) {
-        state.version += 1;
+        (state.version, state.is_all_safe) = (state.version + 1, false);
         let peers = state.members.values().map(|it| it.peer).collect();
         self.view.reset(Roster { version: state.version, leader: Some(self.view.own), peers });
         self.changed.notify_all();
@@ -283,7 +291,9 @@ impl Leader {
     fn keep_copies(&self, links: &Links) {
         while !self.view.is_over() {
             let mut state = lock(&self.state);
-            let at_risk = state.catalog.at_risk(&self.view.roster());
+            let at_risk =
+                if state.is_all_safe { Vec::new() } else { state.catalog.at_risk(&self.view.roster()) };
+            state.is_all_safe = at_risk.is_empty();
             for Session { peer, may_go, .. } in state.members.values_mut() {
                 *may_go = peer.is_leaving && at_risk.iter().all(|(_, holders)| !holders.contains(peer));
             }

@@ -52,4 +52,3 @@ A variant of the answers that serde was told to skip shifted the numbers of all 
 - A task waits for its reads and its second copy, so its core idles meanwhile.
 - The longest community is still one task, and each process still makes some passes over all vertices on one thread.
 - A slow worker is found anew in each step, which can cost 2 s each time.
-- Edges and features are read from their holders when they are checked and again when they are sorted. Only the clustering and the joining of files know where their input lies.

@@ -44,19 +44,21 @@ struct Written<N> {
 
 impl<N: Note> Blocks<N> {
     /// Sorts the `records` of all tasks, which have so many `words`. `degree` says how many each row has.
-    pub fn write<T: Sync>(
+    pub fn write<'a, T: Sync>(
         (workspace, meta): (&Workspace, &Meta),
         what: &str,
         (words, degree): (usize, impl Fn(u32) -> u64 + Sync),
-        tasks: &[T],
+        (tasks, input): (&[T], impl Fn(&T) -> Option<&'a str>),
         records: impl Fn(&T) -> Result<Vec<u32>> + Sync,
         fill: impl Fn(&mut Block) -> Result<N> + Sync,
     ) -> Result<Self> {
         let written = workspace.steps().prepared(|steps, last| {
             let row_bytes = |row| 4 * words as u64 * degree(row) + 8;
             let rows = workspace.buckets(meta.vertices as u32, meta.tile_rows as u32, row_bytes);
-            let shuffled = steps
-                .shuffle(&format!("sorting {what}"), (words, &rows), tasks, |it| Ok((records(it)?, ())))?;
+            let shuffled =
+                steps.shuffle_near(&format!("sorting {what}"), (words, &rows), tasks, input, |it| {
+                    Ok((records(it)?, ()))
+                })?;
             last.run(&format!("writing {what}"), &shuffled.buckets, |bucket, output| {
                 ensure!(bucket.count() == bucket.rows.clone().map(&degree).sum::<u64>(), SOURCE_CHANGED);
                 let (sorted, mut written, mut span) = (&Sorted::of(workspace, bucket)?, Vec::new(), 0..0);

@@ -113,18 +113,27 @@ impl Census {
         let row_bytes = 24 + 8 * source.most_edges().div_ceil(vertices);
         let rows = workspace.buckets(vertices as u32, 1, |_| row_bytes);
         let list = |direction: Direction| {
-            steps.shuffle("checking edges", (2, &rows), &tasks, |range: &Range<u64>| {
-                let (mut records, mut tally) = (Vec::new(), Tally::default());
-                let edges = source.read_edges(range)?;
-                records.reserve_exact((range.end - range.start) as usize);
-                edges.for_each(|edge| {
-                    let ends =
-                        if direction == Direction::In { [edge.to, edge.from] } else { [edge.from, edge.to] };
-                    records.push(ends.map(|end| shuffle.position_of(end)));
-                    tally.see(edge, candidates);
-                });
-                Ok((records.into_flattened(), tally))
-            })
+            steps.shuffle_near(
+                "checking edges",
+                (2, &rows),
+                &tasks,
+                |it| source.ends[0].file_of(it),
+                |range: &Range<u64>| {
+                    let (mut records, mut tally) = (Vec::new(), Tally::default());
+                    let edges = source.read_edges(range)?;
+                    records.reserve_exact((range.end - range.start) as usize);
+                    edges.for_each(|edge| {
+                        let ends = if direction == Direction::In {
+                            [edge.to, edge.from]
+                        } else {
+                            [edge.from, edge.to]
+                        };
+                        records.push(ends.map(|end| shuffle.position_of(end)));
+                        tally.see(edge, candidates);
+                    });
+                    Ok((records.into_flattened(), tally))
+                },
+            )
         };
         let ins = list(Direction::In)?;
         let Tally { edges, imbalance, untyped_imbalance, last_kind, has_negative_weights } =

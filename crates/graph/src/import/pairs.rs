@@ -126,7 +126,7 @@ impl PairCensus {
         };
         let degree = |row: u32| u64::from(self.degrees[order[row as usize] as usize]);
         let Blocks { bytes, index, digests, notes } =
-            Blocks::write((workspace, meta), "pairs", (4, degree), &tasks, records, fill)?;
+            Blocks::write((workspace, meta), "pairs", (4, degree), (&tasks, |_| None), records, fill)?;
         let mut pairs = Pairs { types: self.types, kinds: self.kinds.clone(), ..Pairs::default() };
         for [ends, partners] in notes {
             pairs.ends += ends;

@@ -53,16 +53,21 @@ impl Peaks {
 pub(super) fn check_features(workspace: &Workspace, x: &Array) -> Result<(bool, Option<usize>)> {
     let (tasks, mut peaks) =
         (workspace.tasks_with_notes(x.shape[0], 8 * x.width(), 4 * x.width()), Peaks::default());
-    let found = workspace.steps().run("checking features", &tasks, |pieces, _| {
-        let (mut peaks, mut widest) = (Peaks::default(), 0);
-        for rows in pieces {
-            for row in read_finite(x, rows)?.chunks(x.width() as usize) {
-                peaks.raise(row);
-                widest = window::used(row).len().max(widest);
+    let found = workspace.steps().run_near(
+        "checking features",
+        &tasks,
+        |it| x.file_of(it.first()?),
+        |pieces, _| {
+            let (mut peaks, mut widest) = (Peaks::default(), 0);
+            for rows in pieces {
+                for row in read_finite(x, rows)?.chunks(x.width() as usize) {
+                    peaks.raise(row);
+                    widest = window::used(row).len().max(widest);
+                }
             }
-        }
-        Ok((peaks, widest))
-    })?;
+            Ok((peaks, widest))
+        },
+    )?;
     found.notes.iter().for_each(|(more, _)| peaks.merge(more));
     let widest = found.notes.iter().map(|&(_, widest)| widest).max().unwrap_or(0);
     Ok((peaks.are_far_apart(&x.place), window::choose(x.width() as usize, widest)))

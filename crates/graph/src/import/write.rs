@@ -25,7 +25,7 @@ use crate::sorter::{SOURCE_CHANGED, Sorted};
 use crate::source::{Array, Edge, Source};
 use crate::summary::{SUMMARY_FILE, Summary, SummaryPiece};
 use crate::table::{STACK_ROWS, Table, checksum, salted};
-use crate::tasks::{Output, Results};
+use crate::tasks::{Output, ReadAt, Results};
 use crate::workspace::{Workspace, ranges};
 use crate::{Direction, Meta, Pairs, fingerprint, window};
 
@@ -173,7 +173,14 @@ impl Writer<'_> {
             Ok(())
         };
         let tasks = source.edge_tasks(workspace, 8 * words as u64);
-        Blocks::write((workspace, meta), "edges", (words, degree), &tasks, records, fill)
+        Blocks::write(
+            (workspace, meta),
+            "edges",
+            (words, degree),
+            (&tasks, |it| source.ends[0].file_of(it)),
+            records,
+            fill,
+        )
     }
 
     /// Reads back the edges that have been written, writes their summary and returns its digest.
@@ -189,7 +196,12 @@ impl Writer<'_> {
         let of_hubs = |row: u32| if is_hub[row as usize / 8] >> (row % 8) & 1 == 1 { degree(row) } else { 0 };
         let tasks =
             workspace.buckets(meta.vertices as u32, meta.tile_rows as u32, |row| 8 * self.degree(row) + 8);
-        let pieces = workspace.steps().run("summing up", &tasks, |rows, output| {
+        let input = |rows: &Range<u32>| {
+            let tile = meta.tile_of(rows.start.midpoint(rows.end));
+            let edges_before = edges[0].index[..tile.index()].last().map_or(0, |entry| entry.edges_so_far);
+            edges[0].bytes.file_at(block_offset(meta, tile.0, edges_before))
+        };
+        let pieces = workspace.steps().run_near("summing up", &tasks, input, |rows, output| {
             let buffer_bytes = workspace.scan_bytes().min(edges[0].bytes.bytes()) as usize;
             let mut readers = Vec::from_iter(
                 edges.iter().map(|it| BufReader::with_capacity(buffer_bytes, it.bytes.reader())),
@@ -314,15 +326,21 @@ impl Writer<'_> {
             let row_bytes = 4 * words as u64 + 32;
             let rows = workspace.buckets(meta.vertices as u32, meta.tile_rows as u32, |_| row_bytes);
             let tasks = workspace.tasks(meta.vertices, 4 * array.width() + 36);
-            let shuffled = steps.shuffle(&format!("sorting {what}"), (words, &rows), &tasks, |ids| {
-                let mut values = array.floats(slice::from_ref(ids))?;
-                let mut records = Vec::with_capacity((ids.end - ids.start) as usize * words);
-                for (id, row) in ids.clone().zip(values.chunks_mut(array.width() as usize)) {
-                    records.push(self.row_of[id as usize]);
-                    store(row, &mut records)?;
-                }
-                Ok((records, ()))
-            })?;
+            let shuffled = steps.shuffle_near(
+                &format!("sorting {what}"),
+                (words, &rows),
+                &tasks,
+                |ids| array.file_of(ids),
+                |ids| {
+                    let mut values = array.floats(slice::from_ref(ids))?;
+                    let mut records = Vec::with_capacity((ids.end - ids.start) as usize * words);
+                    for (id, row) in ids.clone().zip(values.chunks_mut(array.width() as usize)) {
+                        records.push(self.row_of[id as usize]);
+                        store(row, &mut records)?;
+                    }
+                    Ok((records, ()))
+                },
+            )?;
             last.run(&format!("writing {what}"), &shuffled.buckets, |bucket, output| {
                 let (sorted, first) = (Sorted::of(workspace, bucket)?, bucket.rows.start);
                 self.write_rows(table, &bucket.rows, output, |some, put| {

@@ -9,7 +9,7 @@ use bytemuck::{Pod, Zeroable, cast};
 use rayon::prelude::*;
 
 use super::passes::{all_below, scattered, tabulate, totals};
-use crate::tasks::{Blob, Files, Note, Output, Steps, group_by};
+use crate::tasks::{Blob, Files, Note, Output, ReadAt, Steps, group_by};
 
 /// Stands for no vertex.
 pub(super) const NONE: u32 = u32::MAX;

@@ -179,6 +179,11 @@ impl Array {
         Ok(Self { file: Arc::new(file), offset: 0, ..self })
     }
 
+    /// The task's output that has the middle of some rows, if one has.
+    pub fn file_of(&self, rows: &Range<u64>) -> Option<&str> {
+        self.file.file_at(self.offset + rows.start.midpoint(rows.end) * self.width() * self.element.bytes())
+    }
+
     fn read_as<S: Pod, T>(&self, rows: &[Range<u64>], convert: impl Fn(S) -> T) -> Result<Vec<T>> {
         let row_bytes = self.width() * self.element.bytes();
         let count: u64 = rows.iter().map(|range| range.end - range.start).sum();

@@ -17,6 +17,11 @@ use crate::workspace::ranges;
 /// Bytes that any thread may read by position.
 pub(crate) trait ReadAt: Send + Sync + std::fmt::Debug {
     fn fill(&self, into: &mut [u8], offset: u64) -> Result<()>;
+
+    /// The task's output that has the byte at this offset, if one has.
+    fn file_at(&self, _offset: u64) -> Option<&str> {
+        None
+    }
 }
 
 impl ReadAt for File {
@@ -91,11 +96,6 @@ impl Blob {
         in_any_order(pieces.collect()).try_for_each(|(at, piece)| self.fill(piece, (at * PIECE_BYTES) as u64))
     }
 
-    /// The file that has the byte at this offset, if there is one.
-    pub fn file_at(&self, offset: u64) -> Option<&str> {
-        self.stretches(offset..offset + 1).next().map(|(file, _)| &**file)
-    }
-
     /// Visits all of its values, so many at a time.
     pub fn scan<T: Pod>(&self, at_once: u64, mut visit: impl FnMut(&[T]) -> Result<()>) -> Result<()> {
         let (size, mut values) = (size_of::<T>() as u64, Vec::new());
@@ -121,6 +121,10 @@ impl Blob {
 }
 
 impl ReadAt for Blob {
+    fn file_at(&self, offset: u64) -> Option<&str> {
+        self.stretches(offset..offset + 1).next().map(|(file, _)| &**file)
+    }
+
     fn fill(&self, into: &mut [u8], offset: u64) -> Result<()> {
         let span = offset..offset + into.len() as u64;
         ensure!(span.end <= self.bytes(), "a task's result is shorter than expected");

@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use crc32fast::Hasher;
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, LEADER_POLL, Sharing, Steps, Store, UploadGone, checked, damaged};
+use super::{Blob, LEADER_POLL, ReadAt, Sharing, Steps, Store, UploadGone, checked, damaged};
 use crate::workspace::ranges;
 
 const ALIGNMENT: u64 = 64 << 10;

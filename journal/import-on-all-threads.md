@@ -77,6 +77,18 @@ Remembering all of them took 3.6 to 4.5 s. The whole import takes as many core-s
 Another model imported 532 other random sources with b704d41e and with 546b66be, alone and with a worker. Of those 211 were accepted, and all files and messages were the same.
 Reading the code found [one wrong result](bugs/codes-that-are-one-number.md). It also showed that buffers took their share of all of a `ulimit -v`, which now counts as free memory does, down to b704d41e's 2 GB.
 
+## The clustering's passes
+
+Numbering the clusters, adding their volumes and loads, and sorting the communities were still on one thread. They now use all, and the arrays that are read at random ask for huge pages.
+Sums of floats keep their bits, since each thread takes a range of clusters and goes through the vertices in order. Moves are still applied in order, but their volumes are fetched ahead.
+
+| the first clustering of 10M vertices and 36M edges, 4 busy cores, two runs in turns | f57ee102 | now, but for the sort |
+|---|---|---|
+| seconds in which one thread alone ran, from `perf`'s samples | 1.60, 1.55 | 0.65, 0.26 |
+| all seconds | 9.0, 8.9 | 12.3, 6.2 |
+
+The host's load probably explains the slow run. The changes were not timed apart. The fingerprints were the same.
+
 ## What is left
 
 - The first clustering applies all moves on one thread, and waits for all threads 920 times in this import.

@@ -39,6 +39,9 @@ from the local disk, little of its gain is left, so the wire came first.
 - **Credentials are sealed for each worker.** Putting them beside the dataset would be simpler, but would let whoever can read a bucket change what is imported into it. An option for a copy of them would have broken every script.
 - **Smaller tasks.** A shared task may now be 1 MB, not 8. So levels of 32 to 256 MB, which every process clustered by itself on one thread, are shared too. That was not timed apart.
 
+Eight processes sent each other 245 bytes an edge, second copies included, for a graph of 37M edges. That was 254 before the tasks that read edges and features were dealt to their holders.
+Such a small graph is clustered in 32 batches, each of which lies with few holders, so most sweeps probably still read from others. A graph of 2^27 links has four batches.
+
 ## What was given up
 
 Workers used to finish an import without their leader, and a leader could resume one in a bucket from any host. Now they wait, and the leader needs its folder. Workers also need open ports, and room on their own disks.

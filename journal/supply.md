@@ -48,3 +48,9 @@ after five tries in under three seconds, so it has a cause of its own and is ret
 `object_store` 0.13, tested against the Versity S3 gateway. Version 0.14 brings `aws-lc`, a second cryptography
 library to compile beside `ring`. The client joins ranges that are up to 1 MiB apart, which for scattered hub rows
 could mean gigabytes in one call, so it is given 64 ranges at a time.
+
+## A lost seeder
+
+A mirror's row has no digest but its tile's. So when a seeder was lost, every other machine took nearly all of that partition's features from the source, which then read 1.9 times the dataset with one of six machines lost.
+Now each of those tiles has one deputy among the others, which takes it once and gives them their rows. The source reads 1.24 times the dataset, since the successor needs the tiles too.
+The spare copy's holder was not made the only deputy, as a plan need not have one, and all would wait for its link.

@@ -422,6 +422,19 @@ fn only_the_tiles_that_must_move_do_when_a_machine_goes_and_another_comes() {
 }
 
 #[test]
+fn so_it_is_among_many_machines_whose_measured_speeds_differ() {
+    let mut run = Run::new("stages = 1, use_all_nodes = true", HARDWARE, |_| ());
+    (run.job.cluster.machines, run.job.cluster.nodes) = (Some(48), Some(48));
+    run.resources = Resources::alike(&run.job, HARDWARE);
+    run.planned = plan(&run.job, &run.model, &*GRAPH, &run.resources).unwrap();
+    let share = run.tiles_on("m1");
+    assert_eq!(tiles_moved(&mut run, without("m1")), share);
+    let pace = |name: &str| if name.ends_with('3') { 16.0 } else { 10.0 };
+    let findings = Findings { joined: vec![("new".into(), HARDWARE)], ..run.epoch(pace) };
+    assert!(tiles_moved(&mut run, findings) <= 2 * share);
+}
+
+#[test]
 fn survivors_whose_memory_is_full_give_up_mirrors_for_the_new_tiles() {
     let mut run = Run::new(ELEVEN, SLOW_LINKS, |it| it.cap_bytes = 175_000_000);
     let (share, mirrors) = (run.tiles_on("m0"), run.planned.plan.listed.count());

@@ -65,14 +65,17 @@ pub(super) fn best_plan(search: Search, running: Running, present_seconds: f64) 
     }
     let Some(amended) = amended.filter(|_| shrinks || rows.len() > plan.counts.len()) else { return fresh() };
     let (amended, seconds) = (Planned::new(&search, &amended, &[])?, amended.epoch_seconds());
-    // The run may be standing still, so no search is made if the loss explains all that an epoch takes longer.
     let explained_seconds = present_seconds * plan.cells.len() as f64 / amended.plan.cells.len() as f64;
     let possible_pins = match grids::check_pins(&search) {
         Ok(()) => job.plan.clone(),
         Err(_) => PlanSpec { partitions: None, use_all_nodes: false, ..job.plan.clone() },
     };
     let keeps_pins = broken_pins(&possible_pins, &amended.plan, offered) == 0;
-    if shrinks && keeps_pins && seconds < TOLERATED[0] * explained_seconds {
+    // What amendments cost adds up, and only a search starts afresh. A run that stands still has no time for one.
+    let (largest, tiles) = (amended.plan.counts.iter().map(|it| it.tiles - 1).max(), plan.owners.len());
+    let is_even = largest.unwrap_or(0) as f64 * rows.len() as f64 <= TOLERATED[1] * tiles as f64;
+    let is_slight = is_even && present_seconds < TOLERATED[1] * explained_seconds;
+    if keeps_pins && (shrinks || is_slight) && seconds < TOLERATED[usize::from(grows)] * explained_seconds {
         return Ok(Some(amended));
     }
     let broken = |it: &Planned| broken_pins(&job.plan, &it.plan, offered);
@@ -85,7 +88,25 @@ pub(super) fn best_plan(search: Search, running: Running, present_seconds: f64) 
 }
 
 /// A `fresh` plan whose machines have changed places, so that each keeps as many of its tiles as can be, unless that is slower.
-fn reseated(search: &Search, Running { plan, resources, .. }: Running, fresh: Planned) -> Result<Planned> {
+fn reseated(search: &Search, running: Running, fresh: Planned) -> Result<Planned> {
+    let mut each = [false, true].into_iter().map(|minds_speeds| {
+        Candidate::running(
+            search,
+            search.resources,
+            &with_seats_swapped(search, running, &fresh, minds_speeds),
+        )
+    });
+    let is_as_good =
+        |it: &Candidate| it.fits() && it.epoch_seconds() < UNNOTICED * fresh.prediction.epoch_seconds;
+    match each.find(is_as_good) {
+        Some(reseated) => Planned::new(search, &reseated, &[]),
+        None => Ok(fresh),
+    }
+}
+
+/// Only like machines swap, the pairs with most tiles in common first.
+fn with_seats_swapped(search: &Search, running: Running, fresh: &Planned, minds_speeds: bool) -> Plan {
+    let Running { plan, resources, .. } = running;
     let (offered, mut overlaps) = (&search.resources.machines, BTreeMap::<_, u32>::new());
     let positions = positions(resources, search.resources);
     let first_seat = |plan: &Plan, owner| plan.cells[plan.node(owner, Stage(0)).index()].machine as usize;
@@ -98,7 +119,10 @@ fn reseated(search: &Search, Running { plan, resources, .. }: Running, fresh: Pl
     pairs.sort_by_key(|&(_, tiles)| Reverse(tiles));
     let all = (0..offered.len()).flat_map(|seat| (0..offered.len()).map(move |machine| (seat, machine)));
     let (mut sitters, mut is_seated) = (vec![None; offered.len()], vec![false; offered.len()]);
-    let kind = |at: usize| (offered[at].nodes, offered[at].hardware.cores, offered[at].hardware.rack);
+    let kind = |at: usize| {
+        let Machine { nodes, hardware: it, .. } = &offered[at];
+        (*nodes, it.cores, it.rack, minds_speeds.then_some([it.core_flops, it.link_bytes_per_second]))
+    };
     for (seat, machine) in pairs.into_iter().map(|(pair, _)| pair).chain(all) {
         if sitters[seat].is_none() && !is_seated[machine] && kind(seat) == kind(machine) {
             (sitters[seat], is_seated[machine]) = (Some(machine as u32), true);
@@ -106,9 +130,7 @@ fn reseated(search: &Search, Running { plan, resources, .. }: Running, fresh: Pl
     }
     let mut plan = fresh.plan.clone();
     plan.cells.iter_mut().for_each(|it| it.machine = sitters[it.machine as usize].expect("kinds match"));
-    let reseated = Candidate::running(search, search.resources, &plan);
-    let is_as_good = reseated.fits() && reseated.epoch_seconds() < UNNOTICED * fresh.prediction.epoch_seconds;
-    if is_as_good { Planned::new(search, &reseated, &[]) } else { Ok(fresh) }
+    plan
 }
 
 /// Where each of some `machines` is among those `offered`.

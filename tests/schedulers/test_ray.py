@@ -55,6 +55,14 @@ def test_ray_replaces_a_lost_machine_with_or_without_the_submitter(lab, site):
     lab.stratum("verify", underway.run, "--recompute", underway.run.latest_epoch())
 
 
+def test_rays_machines_train_on_the_jobs_interface(lab, site):
+    lab.run("ip", "address", "add", "fd20::1/64", "dev", "lo")
+    for ip in WORKERS[:2]:
+        site.add_worker(ip)
+    run = lab.train(ray_job(site, machines=2, interface="fd20::/16"))
+    assert {event["address"].rpartition(":")[0] for event in run.started()} == {"[fd20::1]"}
+
+
 def test_a_spare_takes_over_from_a_host_that_ray_drains(lab, site):
     for ip in [*WORKERS, "10.0.0.5"]:
         site.add_worker(ip)

@@ -2,7 +2,7 @@
 //!
 //! The leader's own program is one more member, and calls this without a socket. So the workers need not wait for that program.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -45,6 +45,8 @@ pub(crate) struct Leader {
 #[derive(Default)]
 struct State {
     members: BTreeMap<MemberId, Session>,
+    /// The workers that it could not call back.
+    refused: HashSet<MemberId>,
     version: u64,
     catalog: Catalog,
     /// No output has come to be at risk since the catalog was last gone through, which holds up everyone.
@@ -221,7 +223,10 @@ impl Leader {
             let why = format!(
                 "the leader cannot call a worker at {address} ({error}); give --ports that the firewall allows"
             );
-            warn(&why);
+            // The first time, it may only have been killed meanwhile.
+            if !lock(&self.state).refused.insert(id) {
+                warn(&why);
+            }
             return Answer::Refused(why).send(link);
         }
         let began = self.admit(peer, outputs);

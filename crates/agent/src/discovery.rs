@@ -1,8 +1,9 @@
 //! How an agent finds its way into the run: it asks another process for the assignment, and for where etcd is.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::mpsc::Sender;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Mutex, Once};
 
 use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
 use stratum_base::{lock, say};
@@ -115,7 +116,12 @@ fn query(
         arrival::fit_in(context, &directory, has_spoken);
     }
     let assignment: Option<Arc<Assignment>> = if directory.assignment > own {
-        context.client.json(address, &Query::Assignment).ok()?
+        // It may take seconds to come, and to ask the same process again would only make that longer.
+        static ASKED: Mutex<BTreeSet<SocketAddr>> = Mutex::new(BTreeSet::new());
+        lock(&ASKED).insert(address).then_some(())?;
+        let answer = context.client.json(address, &Query::Assignment);
+        lock(&ASKED).remove(&address);
+        answer.ok()?
     } else {
         None
     };

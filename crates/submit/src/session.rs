@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Cursor, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Mutex, Once};
+use std::sync::{Arc, Mutex, Once, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -64,6 +64,8 @@ use crate::{News, User};
 #[derive(Default)]
 pub(crate) struct Offer {
     assignment: Option<Arc<Assignment>>,
+    /// The same as JSON. It may have megabytes, and all machines ask for it at once.
+    assignment_text: Arc<OnceLock<Arc<[u8]>>>,
     initial: Option<Arc<InitialShards>>,
     estate: Arc<Estate>,
     pub directory: Directory,
@@ -478,6 +480,7 @@ impl<'a> Session<'a> {
         self.losses.leave.clone_from(&assignment.standing().spec.leave);
         let offer = &mut *lock(&self.offer);
         (offer.assignment, offer.directory.assignment) = (Some(Arc::new(assignment)), id);
+        offer.assignment_text = Arc::default();
         offer.directory.etcd.clear();
         Ok(())
     }
@@ -894,7 +897,12 @@ fn answer(offer: &Mutex<Offer>, dataset: &Source, query: Query) -> io::Result<An
     }
     let offer = lock(offer);
     match query {
-        Query::Assignment => json_answer(&offer.assignment),
+        Query::Assignment => {
+            let (assignment, text) = (offer.assignment.clone(), offer.assignment_text.clone());
+            drop(offer);
+            let write = || serde_json::to_vec(&assignment).expect("it is plain data").into();
+            Ok(Box::new(Cursor::new(text.get_or_init(write).clone())))
+        }
         Query::Backup => json_answer(&offer.backup),
         Query::Directory => json_answer(&offer.directory),
         Query::Partitioning(number) => offer.split(number),

@@ -50,8 +50,8 @@ impl Sender {
             let (messages, queued) = mpsc::channel();
             let (credentials, greeting) = (self.credentials.clone(), self.greeting.clone());
             background("sender", move || {
-                deliver(&queued, |is_first| {
-                    let connect = if is_first { Link::connect } else { Link::connect_in_small_packets };
+                deliver(&queued, |is_trusted| {
+                    let connect = if is_trusted { Link::connect } else { Link::connect_in_small_packets };
                     connect(to, &credentials, &greeting, RECONNECT)
                 })
             });
@@ -64,16 +64,19 @@ impl Sender {
 }
 
 fn deliver(queued: &Receiver<Arc<Message>>, dial: impl Fn(bool) -> io::Result<Link>) {
-    let (mut link, mut next, mut is_first) = (None, queued.recv().ok(), true);
+    let (mut link, mut next, mut is_trusted) = (None, queued.recv().ok(), true);
     while let Some(mut message) = next {
         let mut send = |(link, mut repeats): (Link, Repeats)| {
             message = queued.try_iter().last().unwrap_or_else(|| message.clone());
             let bytes = repeats.encode(Message::clone(&message));
             link.send(0, &bytes).and_then(|()| link.recv(0)).is_ok().then_some((link, repeats))
         };
-        link = link
-            .and_then(&mut send)
-            .or_else(|| send((dial(std::mem::take(&mut is_first)).ok()?, Repeats::default())));
+        link = link.and_then(&mut send).or_else(|| {
+            let dialled = dial(is_trusted);
+            // A receiver that does not listen yet says nothing about the network.
+            is_trusted &= dialled.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::ConnectionRefused);
+            send((dialled.ok()?, Repeats::default()))
+        });
         next = queued.try_iter().last().or_else(|| queued.recv().ok());
     }
 }

@@ -122,6 +122,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [copies-on-every-machine](copies-on-every-machine.md): every machine keeps its own nodes' shards, so an epoch outlives its two holders.
 - [checkpoints](checkpoints.md): streaming checkpoints in pieces, and their mirror under Slurm.
 - [goodput](goodput.md): what notices, lost machines and lost racks cost, and spares that load meanwhile.
+- [coming-and-going](coming-and-going.md): planning for survivors during the wait, amending the plan, late machines, and machines that keep failing.
 - [notices](notices.md): handing checkpoints and votes over before a machine is taken away.
 - [one-writer-a-log](one-writer-a-log.md): how several hosts add to one log, with no lock.
 - [save-every](save-every.md): saving less often than every epoch.

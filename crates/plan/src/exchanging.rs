@@ -38,6 +38,9 @@ pub const PACKED_COLUMN_BYTES: usize = 3;
 /// Bounds on what a node's windows are widened by, all together.
 const WIDER_BYTES: [u64; 2] = [1 << 20, 48 << 20];
 
+/// They are no more than a machine's link carries in this time, as heartbeats may queue behind them.
+const WIDER_SECONDS: f64 = 0.5;
+
 /// A window's bytes are in the sender's copy, and in the kernel at both ends.
 const COPIES_OF_A_WINDOW: u64 = 3;
 
@@ -91,11 +94,19 @@ fn guess_bytes(counts: &Counts) -> u64 {
 
 impl Exchanging {
     /// The [wider windows](crate::Plan::wider_window_bytes) that hold a whole exchange of any of these partitions, as far
-    /// as `spare_bytes` of memory allow. Returns them with the most memory that they take.
-    pub fn wider_windows(counts: &[Counts], width: usize, spare_bytes: u64) -> (u32, u64) {
+    /// as `spare_bytes` of memory and a link of so many `seconds_a_byte` allow. Returns them with the most memory
+    /// that they take.
+    pub fn wider_windows(
+        counts: &[Counts],
+        width: usize,
+        spare_bytes: u64,
+        seconds_a_byte: f64,
+    ) -> (u32, u64) {
         let rows = |it: &Counts| it.forward.rows_out.max(it.backward.rows_out) + it.totals()[0];
         let [rows, guesses] = [rows, guess_bytes].map(|each| counts.iter().map(each).max().unwrap_or(0));
-        let wanted = (rows * (PACKED_COLUMN_BYTES * width) as u64).clamp(WIDER_BYTES[0], WIDER_BYTES[1]);
+        let wanted = (rows * (PACKED_COLUMN_BYTES * width) as u64)
+            .min((WIDER_SECONDS / seconds_a_byte) as u64)
+            .clamp(WIDER_BYTES[0], WIDER_BYTES[1]);
         let bytes = wanted.min(spare_bytes.saturating_sub(guesses) / COPIES_OF_A_WINDOW);
         if bytes < WIDER_BYTES[0] { (0, 0) } else { (bytes as u32, COPIES_OF_A_WINDOW * bytes + guesses) }
     }

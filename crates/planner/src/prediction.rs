@@ -366,7 +366,8 @@ impl Candidate<'_> {
         let spare =
             if layout.has_many_links() { least.saturating_sub(self.cut.peak_node_bytes()) } else { 0 };
         let width = self.works().filter_map(|it| it.widest_exchange).max().unwrap_or(0);
-        Exchanging::wider_windows(&layout.split.counts, width, spare / 4)
+        let slowest = layout.classes.iter().map(|it| it.allotment.alone.exchanged_byte).fold(0.0, f64::max);
+        Exchanging::wider_windows(&layout.split.counts, width, spare / 4, slowest)
     }
 
     fn plan(&self) -> Plan {

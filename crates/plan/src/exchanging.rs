@@ -32,6 +32,9 @@ const MOST_FRAME_WORDS: usize = 96 << 10;
 /// With more partitions than this, a link's even share of the windows is too small for one that carries much.
 pub const FEW_PARTITIONS: u32 = 24;
 
+/// One of so many pairs of partitions guesses its scales. More only held the true scales up (journal/guessed-scales.md).
+pub const PAIRS_A_GUESSING_PAIR: u32 = 4;
+
 /// About what a float32 sum's column takes in a frame, in the first epochs.
 pub const PACKED_COLUMN_BYTES: usize = 3;
 

@@ -10,7 +10,8 @@ use stratum_kernels::neighbours::{NARROW_TERMS, most_bits};
 use stratum_kernels::packing::{FLOAT_HEADER_BITS, HEADER_BITS, TRAILER_WORDS};
 use stratum_model::rounding::Harm;
 use stratum_plan::{
-    Counts, Exchanging, FEW_PARTITIONS, HANDOFF_WORDS, SENT_GRADIENT_BYTES, Stash, in_flight,
+    Counts, Exchanging, FEW_PARTITIONS, HANDOFF_WORDS, PAIRS_A_GUESSING_PAIR, SENT_GRADIENT_BYTES, Stash,
+    in_flight,
 };
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
@@ -208,7 +209,7 @@ impl Layout<'_> {
             return 0.0;
         }
         let (partitions, width) = (self.split.partitions(), work.widest_exchange.unwrap_or(1));
-        let frames = u64::from(partitions).div_ceil(2);
+        let frames = u64::from(partitions.div_ceil(PAIRS_A_GUESSING_PAIR));
         let frame_words = Exchanging::frame_words(&self.graph.meta, width, partitions);
         let each = [counts.forward, counts.backward].into_iter().enumerate().map(|(way, flow)| {
             let rows = flow.rows_out.max(flow.rows_in);

@@ -5,14 +5,14 @@
 //! the guess was right, and else about two bits a value. The two parts add up to the very same integers, whatever
 //! was guessed. See journal/guessed-scales.md.
 //!
-//! Scales would queue behind those sums. So only half of all pairs of partitions guess, and the other half have their
+//! Scales would queue behind those sums. So only a quarter of all pairs of partitions guess, and the others have their
 //! scales by the time that those links fall idle.
 
 use anyhow::Result;
 use stratum_base::Partition;
 use stratum_kernels::checksum;
 use stratum_kernels::neighbours::{NARROW_TERMS, Scale};
-use stratum_plan::Exchanging;
+use stratum_plan::{Exchanging, PAIRS_A_GUESSING_PAIR};
 use stratum_wire::Way;
 
 use super::Exchange;
@@ -66,7 +66,11 @@ impl Guesser {
         // A sum and its guess fit the room of a row with one more column.
         let most = Exchanging::frame_rows(exchange.sizes().frame_words, width + 1);
         let count = |from: Partition, to: Partition, sums: usize| {
-            if (from.0 + to.0) % 2 == 1 && takers[to.index()] == 1 { sums.min(most) } else { 0 }
+            if (from.0 + to.0) % PAIRS_A_GUESSING_PAIR == 1 && takers[to.index()] == 1 {
+                sums.min(most)
+            } else {
+                0
+            }
         };
         let (me, lists, mut checksum) = (part.me, &exchange.routes().remote, 0u32);
         let counts = replicas.partitions().map(|owner| count(me, owner, exchange.lists_of(owner).len()));

@@ -109,6 +109,6 @@ Commit 4153b911, on the branch `trial-locality`, has these trials:
 
 1. **Uneven machines.** At both sizes one slow or robbed machine sets the pace. It needs a smaller share.
 2. **The bytes, and what the tunnels take for them:** a quarter of the cores on 11 machines. The bare all-to-all also halves its rate from 11 machines to 128.
-3. **The exponents and scales,** which take 147 of an exchange's 737 ms on 128 machines before any sum can leave. A sum of one term needs no scale, and could leave at once. That is not built.
+3. **The exponents and scales,** which take 147 of an exchange's 737 ms on 128 machines before any sum can leave. Some sums now leave on [guessed scales](guessed-scales.md).
 
 Products for the weights' gradients do not yet fill the waits either. Int8 and larger graphs have not been timed on separate machines with this exchange.

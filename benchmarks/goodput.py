@@ -9,7 +9,7 @@ Each trial has namespaces of its own, and each machine is a network namespace wi
 
 Most trials have eight machines whose slow links stretch an epoch to about 20 s. They use little
 processor time, so they can run side by side. Those named `cores_*` have four machines with a core
-each, run one at a time, and want an idle host.
+each, and `shares_*` have eight. They run one at a time, and want an idle host.
 
 Seconds lost are the time from epoch 2 to the trial's last epoch, less the same number of epochs
 in the fault-free trial. The exit code is 1 if an epoch differs from the reference or a trial broke.
@@ -46,6 +46,12 @@ class Kind(NamedTuple):
     width: int
     link_mbit: int | None
     baseline: str
+    machines: int = 8
+    memory: str = "300MB"
+
+    @property
+    def has_own_cores(self) -> bool:
+        return self.link_mbit is None
 
 
 #: A trial's name begins with that of its kind, unless that is the first.
@@ -53,7 +59,8 @@ KINDS = {
     "links": Kind(20_000, 22, 64, 20, "healthy"),
     "plain": Kind(80_000, 3, 128, 40, "plain_healthy"),
     "table": Kind(80_000, 3, 128, 40, "plain_healthy"),
-    "cores": Kind(140_000, 32, 256, None, "cores_healthy"),
+    "cores": Kind(140_000, 32, 256, None, "cores_healthy", 4, "2500MB"),
+    "shares": Kind(100_000, 16, 256, None, "shares_healthy", 8, "1GB"),
 }
 
 
@@ -376,13 +383,28 @@ def cores_slowness_moves(c: Cluster) -> None:
         assert c.saves(6)
 
 
+@trial()
+def shares_healthy(c: Cluster) -> None:
+    assert c.saves(8)
+
+
+@trial()
+def shares_slowness_moves(c: Cluster) -> None:
+    """One machine runs at half speed, and another every eight epochs.
+
+    Each change holds up one epoch, so shares that follow at once would keep 83% of the rate.
+    """
+    for name in ("m02", "m07", "m04"):
+        with c.slowed(lambda name=name: name, every=1, share=1 / 2, role=None):
+            assert c.saves(8)
+
+
 def kind_of(name: str) -> str:
     return next((kind for kind in KINDS if name.startswith(kind)), "links")
 
 
 def job_of(folder: Path, kind: str, epochs: int = 1000) -> dict:
-    _, layers, width, *_ = KINDS[kind]
-    machines, memory = (4, "2500MB") if kind == "cores" else (8, "300MB")
+    _, layers, width, *_, machines, memory = KINDS[kind]
     return {
         "dataset": str(folder / f"{kind}.dataset"),
         "model": {"kind": "gcnii", "num_layers": layers, "hidden_channels": width}
@@ -418,7 +440,8 @@ def run_inside(folder: Path, name: str) -> None:
     mbit = KINDS[kind].link_mbit
     job["cluster"] |= cluster | ({"link_rate": f"{mbit}Mbit/s"} if mbit else {})
     job["cluster"]["core_gflops"] = 100
-    c = Cluster(folder / name, job, mbit, kind == "cores", kind in ("plain", "table"), racks)
+    caps_both_ways = kind in ("plain", "table")
+    c = Cluster(folder / name, job, mbit, KINDS[kind].has_own_cores, caps_both_ways, racks)
     try:
         c.launch(spares)
         assert wait_for(lambda: c.saved() >= WARM, 400), "the run never began"
@@ -443,8 +466,9 @@ def lengths(saves: dict[int, dict]) -> list[float]:
 def table(folder: Path) -> int:
     paths = {name: folder / f"{name}.json" for name in TRIALS}
     results = {name: json.loads(path.read_text()) for name, path in paths.items() if path.exists()}
-    print("| trial | s lost | epochs lost | rate kept | s between saves | bits | load | typed |")
-    print("|---" * 8 + "|")
+    heads = ["trial", "s lost", "epochs lost", "rate kept", "s between saves", "s of each move"]
+    print("|", " | ".join([*heads, "bits", "load", "typed"]), "|")
+    print("|---" * 9 + "|")
     failed = False
     for name, result in results.items():
         kind, saves = kind_of(name), saves_of(result["events"])
@@ -462,7 +486,9 @@ def table(folder: Path) -> int:
         lost = sum(it - usual for it in lengths(saves))
         cells = [name, f"{lost:.0f}", f"{lost / usual:.1f}"]
         cells += [f"{usual / statistics.mean(lengths(saves)):.1%}"]
-        cells += [" ".join(f"{it:.0f}" for it in lengths(saves)), "same" if same else "WRONG"]
+        cells += [" ".join(f"{it:.1f}" for it in lengths(saves))]
+        pauses = [it["seconds"] for it in result["events"] if it["event"] == "rebalanced"]
+        cells += [" ".join(f"{it:.2f}" for it in pauses) or "none", "same" if same else "WRONG"]
         cells += [f"{result['load']:.0f}", "; ".join(result["person"]) or "nothing"]
         print("|", " | ".join(cells), "|")
     return int(failed)
@@ -488,7 +514,7 @@ def main() -> int | None:
         return run_inside(folder, names[0])
     folder.mkdir(parents=True, exist_ok=True)
     for kind in KINDS:
-        at_once = 1 if kind == "cores" else options.at_once
+        at_once = 1 if KINDS[kind].has_own_cores else options.at_once
         if chosen := [name for name in names if kind_of(name) == kind]:
             prepare(folder, kind)
             commands = [sandboxed(__file__, folder, name, "--inside") for name in chosen]

@@ -237,16 +237,23 @@ class Cluster:
         raise AssertionError("the run never went on")
 
     @contextlib.contextmanager
-    def slowed(self, choose: Callable[[], str], every: float = 3) -> Iterator[None]:
-        """The nodes of the machine that `choose` names get a third of their time."""
-        done = threading.Event()
+    def slowed(
+        self,
+        choose: Callable[[], str],
+        every: float = 3,
+        share: float = 1 / 3,
+        role: str | None = "node",
+    ) -> Iterator[None]:
+        """The processes in `role` on the machine that `choose` names get `share` of their time."""
+        done, awake = threading.Event(), 0.02
+        turns = ((signal.SIGSTOP, awake / share - awake), (signal.SIGCONT, awake))
 
         def cycle() -> None:
             while not done.is_set():
-                nodes, until = self.processes(choose(), "node"), time.monotonic() + every
-                while time.monotonic() < until:
-                    for number, seconds in ((signal.SIGSTOP, 0.04), (signal.SIGCONT, 0.02)):
-                        send(nodes, number)
+                processes, until = self.processes(choose(), role), time.monotonic() + every
+                while time.monotonic() < until and not done.is_set():
+                    for number, seconds in turns:
+                        send(processes, number)
                         time.sleep(seconds)
 
         (thread := threading.Thread(target=cycle)).start()

@@ -49,6 +49,13 @@ def test_the_promises_hold_under_faults(lab, kinds):
 
 
 @needs_machines
+def test_the_promises_hold_when_a_fault_strikes_a_move_of_tiles(lab):
+    options = ("--seed", 8, "--rounds", 1, "--faults", "strike_while_moving")
+    record = Record(audit(lab, "run", *options, code=0, scenario="moving"))
+    assert len(record.faults) == 2
+
+
+@needs_machines
 @pytest.mark.parametrize(
     ("sabotage", "promise"),
     [("skip-fsync", "two durable copies"), ("one-copy", "two durable copies")],
@@ -141,6 +148,30 @@ def breaches_of(folder: Path, history: list[dict], notes: list[dict]) -> dict:
 def test_the_checker_tells_histories_apart(tmp_path, history, promise):
     found = breaches_of(tmp_path, history, FREEZE)
     assert promise in found if promise else not found
+
+
+def moved(epoch: int, time: float, **shares: float) -> dict:
+    fields = {"epoch": epoch, "tiles": 3, "shares": {"m0": 1.2, "m1": 0.6, "m2": 1.2} | shares}
+    return {"time": time, "event": "rebalanced"} | fields
+
+
+SLOWED = [FREEZE[0] | {"kind": "slow_machine", "stall": "never", "slows": True}, *FREEZE[1:]]
+STARTED, REPLANNED = {"time": 6, "event": "node_started"}, resumed(1, 5) | {"event": "replanned"}
+#: The same, when m1 is slow.
+MOVES = {
+    "as promised": ([moved(1, 4), saved(2, 8)], None),
+    "a new plan after it": ([moved(1, 4), REPLANNED, STARTED, resumed(1, 7), saved(2, 8)], None),
+    "told too soon": ([moved(2, 4), saved(2, 8)], "a move is told truly"),
+    "too great a share": ([moved(1, 4, m0=1.3), saved(2, 8)], "a move is told truly"),
+    "tiles that nobody took": ([moved(1, 4, m0=0.9, m2=0.9)], "a move is told truly"),
+    "a node that died of it": ([moved(1, 4), STARTED, saved(2, 8)], "a move restarts no node"),
+    "work that was redone": ([moved(1, 4), resumed(1, 7), saved(2, 8)], "a move restarts no node"),
+}
+
+
+@pytest.mark.parametrize(("history", "promise"), MOVES.values(), ids=MOVES)
+def test_the_checker_tells_moves_of_tiles_apart(tmp_path, history, promise):
+    assert list(breaches_of(tmp_path, history, SLOWED)) == [promise] * bool(promise)
 
 
 def with_a_second(time: float, **changes) -> list[dict]:

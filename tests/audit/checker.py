@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from statistics import median
 
-from . import calls, departures, growth, ledgers, pauses, results, stalls
+from . import calls, departures, growth, ledgers, moves, pauses, results, stalls
 from .record import Record
 
 PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
@@ -40,6 +40,8 @@ PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
     "no false stall": stalls.never_false,
     "a pause costs only its length": pauses.cost_only_their_length,
     "a pause redoes no work": pauses.redo_nothing,
+    "a move is told truly": moves.told_truly,
+    "a move restarts no node": moves.restart_nothing,
     "no growth": growth.none,
 }
 
@@ -64,6 +66,7 @@ def report(folders: list[Path]) -> int:
         minutes = (record.log[-1]["time"] - record.log[0]["time"]) / 60 if record.log else 0
         counts = f"{len(record.faults)} faults, {len(record.events('epoch_saved'))} epochs"
         counts += f", {len(record.events('replanned'))} changes of plan"
+        counts += f", {len(record.events('rebalanced'))} moves of tiles"
         print(f"\n{folder}: {minutes:.1f} minutes, {counts}: {'BROKEN' if found else 'all held'}")
         for line in growth.summary(record):
             print(f"  {line}")

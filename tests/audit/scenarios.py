@@ -146,6 +146,7 @@ SCENARIOS = {
     ),
     "long": Scenario(3, 2, machines=3, spares=1, batches_per_epoch=16, has_long_epochs=True),
     "shifting": Scenario(3, 1, machines=3, vertices=4_000, layers=4, width=384, precision="int8"),
+    "moving": Scenario(4, 2, machines=4, vertices=12_000, layers=4, **THRIFTY),
     "rechecked": Scenario(3, 2, machines=3, vertices=2_000, training={"recompute_every": 15}),
     "rechecked-long": Scenario(
         3,

@@ -18,6 +18,7 @@ SLOWDOWNS = {
     "saturate_cpu": 9,
     "slow_machine": 10,
     "slow_nodes_for_long": 10,
+    "strike_while_moving": 10,
     "crowded_links": 25,
 }
 #: More than the nodes can have had in hand when a fault struck.

@@ -24,11 +24,11 @@ def _expect_new_plan(strike: Strike, before: dict, what: str) -> None:
 @fault(alone=True, aimed=True)
 def slow_nodes_for_long(strike):
     """One machine's nodes run a tenth of the time, until the run moves work away from them."""
-    machine, before = strike.worker(), strike.bed.latest("replanned")
+    machine, before = strike.worker(), strike.bed.latest("rebalanced", "replanned")
     strike.announce("never", machine, slows=True)
     nodes = machine.processes("node")
     with pulsing(lambda: frozen(nodes), 0.18, 0.02):
-        _await_new_plan(strike, before, SLOWED_SECONDS)
+        wait_for(lambda: strike.bed.latest("rebalanced", "replanned") != before, SLOWED_SECONDS)
         yield
 
 

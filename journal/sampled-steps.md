@@ -1,3 +1,67 @@
 # Sampled steps make epoch 0
 
 **Decision.** With `sampled_steps`, the command trains the reference on small subgraphs, and the cluster starts from the result. The exchange, the protocol and the four promises know nothing of it.
+
+| on a tenth of the stand-in | sampled steps and one exact epoch | exact Adam's best in 400 s | times sooner to that score |
+|---|---|---|---|
+| GCNII 32 x 128 | 90.6% at 123 s | 88.2% | over 3.3 |
+| the same, mixing 0.6 | 56.9% at 136 s | 57.3% | 2.3 |
+| residual SAGE 28 x 128 | 99.5% at 158 s | 56.0% | over 2.5 |
+| the same, mixing 0.6 | 75.3% at 163 s | 34.2% | over 2.5 |
+
+[The manual](../docs/time-to-score.md#what-it-gains) has the method and the other contestants. The bar for building it was two times. Of the goals:
+
+| goal | outcome |
+|---|---|
+| 99% of the gain of 100 well-tuned epochs of Adam, five times sooner | **Not shown.** Adam was cut off after 33 to 41 epochs. Another run of GCNII had 88.5% at best in 59. 100 epochs would take 6 to 9 times as long as the steps, so it is likely on three of the four, and unlikely for GCNII with mixing 0.6. Higher rates were no better in 25 epochs: 55.6% for that one at 0.06, and 33% for the residual model at 0.003. |
+| the same on the whole stand-in | Only the steps were run: 93.1% with the built-in GCNII. |
+| twice as soon as PyG's best sampler | **Missed or not shown.** Neighbour sampling had 88.8% at 100 s, and 96.0% at 92 s. |
+| Cora and PubMed within a point | **Missed on Cora:** 84.2, 84.0 and 82.7 with Adam, and 81.6, 82.7 and 81.9 with SOAP, against 85.4, 84.3 and 85.4. All the usual epochs after the steps gave 84.5, 85.2 and 84.3. Met on PubMed. |
+
+## The problem
+
+An exact epoch is one step of the optimizer, and a deep model needs a hundred or more. Cluster-GCN got to a score before Stratum did.
+Trials in torch at 12 layers of width 32, on eleven graphs, gave the recipe: blocks and neighbourhoods in turn, SOAP, a rate that falls to zero, and then exact epochs.
+It reached 99% of Adam's gain on 17 of 20 pairs of graph and model, at a median of 5.8 times less cost. Blocks alone failed where labels show only across communities, and
+neighbourhoods alone where a step had too few labels. Nothing had been tried at depth.
+
+## The check at depth
+
+It was to run in torch on a GPU, for which `benchmarks/sampled_trials.py` was written. No GPU could be had, so that script has run only on a toy, and the check was made with Stratum itself.
+So the feature was built before the check, and not after. These are validation scores after the steps and one exact epoch, on a tenth of the stand-in, one run each:
+
+| model | optimizer, rate | steps x rows | mixing 0.2 | mixing 0.6 |
+|---|---|---|---|---|
+| GCNII 32 x 128 | SOAP, 0.02 | 250 x 2,048 | 87.2 | 55.4 |
+| | SOAP, 0.05 | 250 x 2,048 | 85.4 | 51.8 |
+| | SOAP, 0.1 | 250 x 2,048 | 83.2 | |
+| | Adam, 0.02 | 250 x 2,048 | 83.6 | |
+| | SOAP, 0.02, and 0.05 at mixing 0.6 | 125 x 4,096 | 85.3 | 53.7 |
+| | SOAP, 0.03 | 500 x 1,024 | 84.9 | |
+| | SOAP, 0.01 | 500 x 2,048 | 88.9 | 57.9 |
+| | SOAP, 0.02 | 1,000 x 2,048 | 90.6 | 56.9 |
+| residual SAGE 28 x 128 | SOAP, 0.002 | 250 x 2,048 | 96.6 | 63.5 |
+| | SOAP, 0.002 | 125 x 4,096 | | 60.2 |
+| | Adam, 0.001 | 250 x 2,048 | 23.4 | |
+
+- **SOAP is much of the gain.** With Adam, the residual model had hardly begun to learn after 250 steps.
+- **2,048 rows are the default,** since as many rows in all did no better as fewer or as more steps.
+- **A wrong guess:** that the steps want Adam's best rate or more. They want somewhat less.
+
+## How it is built
+
+| choice | why | what lost |
+|---|---|---|
+| A subgraph has its own degrees. | It is then just a graph, so any traced model runs on it, and torch gives the same weights within 1e-5 from `Dataset.subgraphs`. | Rescaling each sum by the edges that it lost did as well in the small trials, and needs to know the layer. |
+| The reference runs the steps. | Every operation is there already, and its bits do not depend on the threads. It got a pool of matrices, and the nodes' kernel for plain sums, which the exact reference still does without. | A core for each piece of a subgraph would scale further, but changes BatchNorm and drops more edges. It was not built. |
+| Many steps are drawn together. | A tile is then read and checked once for all of them, in four sweeps in the order of the files. | A tile for each sampled vertex would read 60 MB a step. |
+| Edges are halved until a step has at most 64 a vertex. | Memory is then bounded without a look at the graph. | |
+| The result is a file in the run's folder. | Machines fetch epoch 0 from the command, again whenever its last copy is lost. | Taking the steps when a machine first asks hides their progress. That remains for when the file is lost too. |
+
+A step of GCNII 32 x 128 takes about 0.22 core-seconds with SOAP, and the profile is nearly all kernels. The process peaked at 287 MB, where the plan said 400 MB.
+
+## What is left
+
+- A step has about 36 tiles of 64 rows, and threads meet after each of some hundreds of operations. So many cores probably need a larger `sampled_rows`. More than ten were not timed.
+- Neighbourhoods touch nearly every tile of a large graph. At 400M vertices that is about 200 GB of edges read for 500 steps of 32,768 rows, by arithmetic, and a bucket is nearly all copied. Nothing of that size was run.
+- Only the optimizer's state is guarded against flipped bits during the steps, as in the reference. A flip elsewhere gives another epoch 0 than `stratum reference` does, and the exact epochs are right from there.

@@ -29,7 +29,6 @@ torch without the cast within 1e-5 over five epochs, and to torch as it is withi
 
 ## Tuning the rates for the time to a score
 
-These are epochs to 80% validation accuracy on the stand-in at a tenth, at seed 0. A dash did not get there in 80.
 These were the times to 80% on a tenth of the stand-in, on 32 cores with AVX2, one run each:
 
 | seconds (epochs) | GCNII, Adam | GCNII, Muon | residual, Adam | residual, Muon |
@@ -39,6 +38,7 @@ These were the times to 80% on a tenth of the stand-in, on 32 cores with AVX2, o
 | PyG, full batch | 82 (15) | 173 (27) | cut off after about 200 | 65 (10) |
 | PyG, Cluster-GCN | **20** (4) | 134 (4) | 47 (5) | 43 (1) |
 
+These are epochs to 80% validation accuracy on the stand-in at a tenth, at seed 0. A dash did not get there in 80.
 
 | full batch, float32 / int8 | 0.0003 | 0.001 | 0.003 | 0.01 | 0.03 | 0.1 |
 |---|---|---|---|---|---|---|
@@ -69,7 +69,7 @@ The rate of 0.01 with 40 steps was chosen for the residual model with Muon becau
 
 ## Other seeds, and neighbour sampling
 
-These go with the table above. All of Stratum's times there and here are from before the [guards against flipped bits](bugs/flipped-bit-in-hand.md), which cost time, and before the rounds of speed.
+These go with the table of times above. All of Stratum's times there and here are from before the [guards against flipped bits](bugs/flipped-bit-in-hand.md), which cost time, and before the rounds of speed.
 These ran on 6 cores with AVX-512 of a busy host, whose load changed threefold. **Trust the epochs, and the seconds only to a factor of two.**
 The int8 row is from a build with coarser gradients, which has been withdrawn.
 

@@ -20,7 +20,7 @@ use crate::records::{KeySchedule, Records};
 use crate::{PemFiles, SERVER_NAME};
 
 /// Ends that speak different versions of the protocol fail the handshake.
-const PROTOCOL: &str = "stratum/5";
+const PROTOCOL: &str = "stratum/6";
 
 static HAS_REFUSED_ANOTHER_VERSION: AtomicBool = AtomicBool::new(false);
 

@@ -1,5 +1,6 @@
 """`--from` on a dataset that was imported `--like` the run's, and `--epoch`."""
 
+import re
 import shutil
 import time
 
@@ -115,6 +116,28 @@ def test_soap_begins_anew_only_for_a_matrix_that_has_grown(lab):
     for key in moments:
         assert not now[key].any() if "head" in key[0] else np.array_equal(now[key], was[key]), key
     assert new.run.history() == reference_from(lab, new, old).history()
+
+
+@pytest.mark.parametrize("longest_side", [3, 4], ids=["none is left", "as large as its matrix"])
+def test_so_it_does_whatever_becomes_of_the_preconditioner(lab, longest_side):
+    soap = {"kind": "soap", "max_precond_dim": longest_side}
+    old = lab.job(
+        imported(lab, with_labels(lab, OLD)), model={"hidden_channels": 8}, optimizer=soap
+    )
+    lab.train(old)
+    new = next_week(lab, old, with_labels(lab, NEW, 1, classes=CLASSES))
+    lab.stratum("train", new, "--from", old.run)
+    now = state_by_name(new.run, 6, new.tables["dataset"])
+    assert not any(
+        it.any() for (name, _), it in now.items() if re.match("moment.*head.weight", name)
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no dataset records its draw")
+def test_going_on_from_another_fold_is_warned_of(lab):
+    lab.train(old := lab.job(imported(lab, with_pairs(lab, OLD)), model=LEARNED))
+    new = next_week(lab, old, with_pairs(lab, OLD, split="--fold=2/5"))
+    assert re.search("warning: .*split", lab.stratum("train", new, "--from", old.run).stderr)
 
 
 def test_weeks_may_be_skipped_and_chained_through_kills_and_backups(lab):

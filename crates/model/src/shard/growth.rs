@@ -20,6 +20,7 @@ use super::{Initial, Shard, bad_shard, holder, write_state};
 use crate::graph::{Model, Parameter};
 use crate::links::Decoder;
 use crate::ops::Param;
+use crate::optimizer::Optimizer;
 use crate::state::{MOMENT, State, tensor_name};
 use crate::tables::HeldRows;
 use crate::tensor_file::TensorFile;
@@ -182,16 +183,15 @@ impl Carrier<'_> {
             State::empty(zeros, model, layers.clone(), held, &job.optimizer, job.training.staleness);
         let (optional, old_tables) = (Vec::from_iter(state.optional_tensors(model)), growth.old.tables());
         // A preconditioner, and the moments that are kept in its bases, mean nothing for a matrix of another shape.
-        let is_preconditioner = |(_, param, tensor): &(String, Param, &[f32])| {
-            tensor.len() != model.parameters[param.0].entries()
-        };
-        let preconditioned = state.tensors(model).filter(|it| rows.is_empty() && is_preconditioner(it));
-        let (preconditioned, mut tensors) =
-            (BTreeSet::from_iter(preconditioned.map(|it| it.1)), BTreeMap::new());
+        let preconditioned = [&growth.old, model].into_iter().flat_map(|model| {
+            let all = Optimizer::preconditioners(&job.optimizer, model, 0..model.layers());
+            all.into_iter().map(|(param, _)| &model.parameters[param.0].name)
+        });
+        let (preconditioned, mut tensors) = (BTreeSet::from_iter(preconditioned), BTreeMap::new());
         for prefix in state.prefixes() {
             for (param, ours) in model.parameters_of(layers.clone()) {
                 let is_moment = prefix.starts_with(MOMENT);
-                let may_restart = is_moment && preconditioned.contains(&param);
+                let may_restart = is_moment && preconditioned.contains(&ours.name);
                 let before =
                     growth.find(ours).filter(|(_, theirs)| !may_restart || theirs.shape == ours.shape);
                 let before = before.map(|(it, _)| (it, tensor_name(&prefix, &growth.old, it, &old_tables)));

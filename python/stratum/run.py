@@ -74,7 +74,7 @@ class Link(NamedTuple):
 
 @dataclass(frozen=True)
 class Predictions:
-    """A row of `values` for each vertex, in the source's order."""
+    """A row of `values` for each vertex, in the order of `ids`: the source's, but for `like`."""
 
     dataset: Dataset | None
     """The dataset as it was when they were made. There is none for one in a bucket."""
@@ -172,8 +172,9 @@ class Run:
             self.export(out := Path(folder, "weights.safetensors"), epoch)
             with safetensors.safe_open(out, "np") as file:
                 weights, origin = safetensors.numpy.load_file(out), file.metadata()["stratum"]
-        # A seed draws the first weights again for any dataset.
-        remember({} if epoch == 0 else weights, origin)
+        # A seed draws untrained weights again for any dataset.
+        if epoch != 0 or self._recorded("job")["training"].get("sampled_steps"):
+            remember(weights, origin)
         return weights, origin
 
     def to_pyg(

@@ -337,6 +337,15 @@ def test_so_do_those_that_torch_has_saved_again_from_parts(lab):
     trained(lab, week(lab, "classes"), model, weights_by_position=True)
 
 
+def test_so_does_an_epoch_0_that_sampled_steps_have_trained(lab):
+    training = replace(ONCE, sampled_steps=2)
+    run = replace(job(lab, week(lab), model := stratum.GCN(1, 8)), training=training).train()
+    run.export(file := lab.fresh("saved", ".safetensors"), 0)
+    safetensors.torch.save_file(copy.deepcopy(safetensors.torch.load_file(file)), file)
+    with pytest.raises(BadInputError, match=r"its classes \(head.weight, head.bias\)"):
+        trained(lab, week(lab, "classes"), replace(model, initial_weights=file))
+
+
 def diagnosed(lab, columns, step=7):
     rows = [(f"p{at}", *X[at], at % 2, int(at % 3 == 0), "train") for at in range(COUNT)]
     edges = table(

@@ -15,8 +15,8 @@ use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk::{self, Folder, store_at};
 use stratum_cluster::net::Query;
 use stratum_cluster::process::background;
-use stratum_cluster::run_folder::{ALIASES, DATASET, NAMES, RAY, RunFolder};
-use stratum_job::Launcher;
+use stratum_cluster::run_folder::{ALIASES, DATASET, JOB, NAMES, RAY, RunFolder};
+use stratum_job::{Job, Launcher};
 use stratum_launcher::search_ray_hosts;
 use stratum_model::shard::{Origin, Snapshot};
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
@@ -52,9 +52,10 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
         Snapshot::open(&paths)?.export(&File::create(draft)?, &aliases, &origin)
     })
     .with_context(|| format!("cannot write {}", out.display()))?;
-    File::open(out)
-        .into_iter()
-        .for_each(|file| crate::known_weights::note_export(file, manifest.epoch, &origin));
+    let assigned = archive.assignment.as_ref().map(|it| it.subject.job.clone());
+    let job = assigned.or_else(|| archive.folder.read::<Job>(JOB).ok()?);
+    let trained = (manifest.epoch, job.map_or(0, |it| it.training.sampled_steps));
+    File::open(out).into_iter().for_each(|file| crate::known_weights::note_export(file, trained, &origin));
     Ok(manifest.epoch)
 }
 

@@ -34,10 +34,13 @@ fn append(line: &Line) -> Result<()> {
     Ok(OpenOptions::new().create(true).append(true).open(path)?.write_all(text.as_bytes())?)
 }
 
-/// Notes the tensors of an `export` of `epoch`. Without a home to write in, the export is good all the same.
-pub fn note_export(export: File, epoch: u64, origin: &Origin) {
-    // A seed draws the first weights again for any dataset.
-    if let (1.., Ok(hashes)) = (epoch, tensor_hashes(export)) {
+/// Notes the tensors of an `export` of `epoch`, which followed so many `sampled_steps`. Without a home to write in, the
+/// export is good all the same.
+pub fn note_export(export: File, (epoch, sampled_steps): (u64, u64), origin: &Origin) {
+    // A seed draws untrained weights again for any dataset.
+    if (epoch > 0 || sampled_steps > 0)
+        && let Ok(hashes) = tensor_hashes(export)
+    {
         _ = append(&Line { origin: Some(origin.clone()), hashes: hashes.into_values().collect() });
     }
 }

@@ -56,6 +56,7 @@ pub(crate) struct Parts {
     dataset: Dataset,
     aliases: BTreeMap<String, String>,
     origin: Origin,
+    sampled_steps: u64,
     scratch: TempDir,
 }
 
@@ -92,6 +93,7 @@ impl Parts {
             ),
             dataset,
             aliases: subject.model.aliases,
+            sampled_steps: subject.job.training.sampled_steps,
             scratch: disk::scratch_in(run, ".parts-")?,
         })
     }
@@ -232,7 +234,11 @@ fn export_shards(mut parts: Parts, mut shards: Vec<HeldShard>) -> Result<Epoch> 
         shards.iter_mut().for_each(|shard| shard.holders.rotate_left(1));
         export_replicated(&shards).with_context(failed)
     })?;
-    stratum_archive::known_weights::note_export(file.try_clone()?, epoch, &parts.origin);
+    stratum_archive::known_weights::note_export(
+        file.try_clone()?,
+        (epoch, parts.sampled_steps),
+        &parts.origin,
+    );
     parts.add_file("weights.safetensors", file)?;
     for (table, vertices, having) in snapshot.tables() {
         let rows = Vec::from_iter(having.into_iter().map(|shard| Embeddings(&shards[shard], table)));

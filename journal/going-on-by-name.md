@@ -37,6 +37,10 @@ The map is kept in the new dataset, so that the old one may be removed. Classes 
 Seeding the table of ids would have touched every reader, and permuted the features before they are sorted anyway. Instead the source is read as always, and keeps its rows to the end.
 A vertex's number is used in two places only: its record, and its rank among the candidates of its kind. Each worker matches the ids for itself, as it already hashes them all.
 
+At first arrays with ids were renumbered as tables are. A `HeteroData` with its ids reversed then gave a module from `to_pyg()` a validation loss of 1.62 where the run had 2.02, in silence, as each
+vertex got another's embedding. Its edges are numbers that the user holds, so arrays now keep their rows. The map need only ascend, so new vertices may be anywhere, and only another order of the old ones is refused.
+A table is still renumbered, with a warning. Predictions in its order would have matched neither `ids.txt` nor the rows of embeddings.
+
 An order of vertices decides only speed and rounding, so 256 edges are looked up to see whether the old order still suits. Equal degrees would have been cheaper to check, but a
 rewired graph has them too. Two folds of pairs share as little as a quarter of their edges, and an unrelated graph none, so an eighth is asked of a drawn split.
 

@@ -96,6 +96,13 @@ def test_each_kinds_vertices_still_follow_one_another(lab):
     assert {*ids[38:43]} == {f"drug:P{it}" for it in range(40, 45)}
 
 
+def test_import_warns_when_rows_no_longer_follow_the_table(lab):
+    old = imported(lab, with_labels(lab, OLD))
+    for seed, is_warned in [(0, False), (1, True)]:
+        done = lab.stratum("import", *with_labels(lab, OLD, seed), lab.fresh("new"), "--like", old)
+        assert ("not in the order of your table" in done.stderr) == is_warned
+
+
 def test_other_edges_with_the_same_degrees_are_clustered_anew(lab):
     def ring(step):
         return lab.source(graphs_of | {"edge_index": np.stack([every, (every + step) % 300])})

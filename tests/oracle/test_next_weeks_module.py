@@ -3,6 +3,7 @@
 import pytest
 import torch
 from torch import nn
+from torch_geometric.data import HeteroData
 from torch_geometric.nn import GCNConv, HeteroConv, RGCNConv, SAGEConv
 
 import stratum
@@ -78,3 +79,38 @@ def test_each_kinds_table_grows_by_itself(lab):
         run.weights(), old, *tables
     )
     assert rows_by_id(later.weights(4), new, *tables).items() <= expected.items()
+
+
+def hetero(drugs, proteins, relations=("targets",)) -> HeteroData:
+    data = HeteroData()
+    for kind, numbers in [("drug", drugs), ("protein", proteins)]:
+        data[kind].ids = [f"{kind}:P{it}" for it in numbers]
+    ends = (torch.outer(torch.tensor(drugs), torch.tensor(proteins)) % 7 == 1).nonzero().T
+    for name in relations:
+        data["drug", name, "protein"].edge_index = ends
+    data["protein"].y = torch.arange(len(proteins)) % 8
+    data["protein"].train_mask = torch.ones(len(proteins), dtype=torch.bool)
+    return data
+
+
+def test_a_heterodata_keeps_its_own_numbers_or_is_refused(lab):
+    old = Dataset.from_pyg(hetero(range(0, 40, 2), range(0, 200, 2)), lab.fresh("old"))
+    run = job(lab, ByKind(old), old, 4).train(progress=False)
+    data = hetero(range(5, 40), range(9, 210))
+    new = Dataset.from_pyg(data, lab.fresh("new"), like=old)
+    assert list(new.ids()) == data["drug"].ids + data["protein"].ids
+    later = job(lab, module := ByKind(new), new, 6).train(from_run=run.path)
+    tables = "drug.weight", "protein.weight"
+    expected = rows_by_id(module.state_dict(), new, *tables)
+    expected |= rows_by_id(run.weights(), old, *tables)
+    assert rows_by_id(later.weights(4), new, *tables).items() <= expected.items()
+    logits = later.to_pyg()({}, data.edge_index_dict)["protein"]
+    assert later.predict().values[35:] == pytest.approx(logits.detach().numpy(), abs=1e-5)
+
+    with pytest.raises(stratum.BadInputError, match='"drug:P2" before "drug:P0", .* the other way'):
+        Dataset.from_pyg(hetero([2, 0, 4], range(200)), lab.fresh("new"), like=old)
+    with pytest.warns(stratum.StratumWarning, match="types of edge have other numbers"):
+        data = hetero(range(40), range(200), ("blocks", "targets"))
+        both = Dataset.from_pyg(data, lab.fresh("new"), like=old)
+    with pytest.warns(stratum.StratumWarning, match="some have gone"):
+        Dataset.from_pyg(hetero(range(40), range(200)), lab.fresh("new"), like=both)

@@ -26,7 +26,7 @@ pub use labels::Task;
 pub use stamp::source_changed;
 pub(crate) use stamp::{SourceState, version_of};
 
-use crate::source::{DrawnSplit, Precedent, SimilarNames, Source, Tables};
+use crate::source::{DrawnSplit, Precedent, Source, Tables};
 use crate::workspace::{SourceStamp, Workspace};
 use crate::{Labels, Meta, Prefix, Preparation, Progress, Sharing, Store, Uneven, Vertex, order};
 
@@ -123,14 +123,14 @@ impl Options<'_> {
 /// folder. A dataset that is already there is replaced once the new one is whole.
 pub fn import(source: &Path, destination: &Path, options: &Options) -> Result<Meta> {
     import_with(destination, options, &|| SourceState::of_arrays(source), |workspace| {
-        Source::open(workspace, source)?.folded(workspace)?.numbered(workspace, Some(SimilarNames::Keep))
+        Source::open(workspace, source)?.folded(workspace)?.numbered(workspace, None)
     })
 }
 
 /// Like [`import`], from tables. The dataset keeps the vertices' ids in `ids.txt`.
 pub fn import_tables(tables: &Tables, destination: &Path, options: &Options) -> Result<Meta> {
     import_with(destination, options, &|| tables.stamp(), |workspace| {
-        tables.open(workspace)?.numbered(workspace, tables.similar_names)
+        tables.open(workspace)?.numbered(workspace, Some(tables))
     })
 }
 

@@ -2,6 +2,8 @@
 //!
 //! A table of embeddings for one kind needs that kind's vertices to follow one another. Where they did and do, each kind's new
 //! vertices come after its own old ones, as in a `HeteroData`.
+//!
+//! That is for tables. The vertices of arrays keep their rows, as their user indexes predictions and embeddings by those.
 
 use std::io::{BufRead, BufReader, BufWriter, Write};
 
@@ -27,7 +29,12 @@ const THREAD_IDS: usize = 1 << 10;
 const GONE: u32 = u32::MAX;
 
 /// Returns the vertices that stay, and the number of each row unless those are the same. Writes the ids in their new order.
-pub(super) fn renumber(workspace: &Workspace, old: Precedent, source: &Source) -> Result<(Kept, Vec<u32>)> {
+pub(super) fn renumber(
+    workspace: &Workspace,
+    old: Precedent,
+    source: &Source,
+    keeps_rows: bool,
+) -> Result<(Kept, Vec<u32>)> {
     let (location, were, are) = (old.location, old.dataset.meta().vertices, source.vertices());
     let (ours, theirs) = match (workspace.take_back(IDS_FILE)?, old.dataset.names(IDS_FILE)?) {
         (Some(ours), Some(theirs)) => (ours, theirs),
@@ -61,10 +68,27 @@ pub(super) fn renumber(workspace: &Workspace, old: Precedent, source: &Source) -
     if rows.iter().any(|&row| std::mem::replace(&mut is_old[row as usize], true)) {
         bad_input!("{location} has an id twice, so its vertices cannot be matched; drop --like");
     }
-    rows.extend((0..are as u32).filter(|&row| !is_old[row as usize]));
-    let kinds = kinds_in_runs(workspace, source)?;
-    if !kinds.is_empty() && rows[..stay].is_sorted_by_key(|&row| kinds[row as usize]) {
-        rows.par_sort_by_key(|&row| kinds[row as usize]);
+    let open_ours = || Lines::of(BufReader::with_capacity(1 << 16, ours.reader()));
+    if keeps_rows {
+        if let Some(&[later, earlier]) = rows.windows(2).find(|it| it[0] > it[1]) {
+            let mut ids = open_ours();
+            let mut id =
+                |row| ids.line(row).map(|it| String::from_utf8_lossy(it).trim_end_matches('\n').to_owned());
+            bad_input!(
+                "the source lists {:?} before {:?}, and {location} has them the other way round. Arrays keep their numbers, \
+                 so list the old vertices in the order of its {IDS_FILE}, with new ones anywhere; or import tables",
+                id(earlier)?,
+                id(later)?
+            );
+        }
+        rows.clear();
+        rows.extend(0..are as u32);
+    } else {
+        rows.extend((0..are as u32).filter(|&row| !is_old[row as usize]));
+        let kinds = kinds_in_runs(workspace, source)?;
+        if !kinds.is_empty() && rows[..stay].is_sorted_by_key(|&row| kinds[row as usize]) {
+            rows.par_sort_by_key(|&row| kinds[row as usize]);
+        }
     }
     let (numbers, mut kept) = (crate::order::inverse(&rows), Kept::default());
     for (&row, was) in rows_of_old.iter().zip(0..).filter(|it| *it.0 != GONE) {
@@ -73,7 +97,6 @@ pub(super) fn renumber(workspace: &Workspace, old: Precedent, source: &Source) -
 
     let mut out = BufWriter::with_capacity(1 << 16, workspace.create(IDS_FILE)?);
     let mut old_ids = Lines::of(old.dataset.names(IDS_FILE)?.context("it has ids")?);
-    let open_ours = || Lines::of(BufReader::with_capacity(1 << 16, ours.reader()));
     let (mut new_ids, mut staying) = (open_ours(), kept.within(0..are as u32).map(|it| it.0));
     for (&row, number) in rows.iter().zip(0..) {
         if number % BATCH_IDS as u64 == 0 {

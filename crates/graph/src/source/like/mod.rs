@@ -11,9 +11,9 @@ use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::Result;
-use stratum_base::{bad_input, say};
+use stratum_base::{bad_input, say, warn};
 
-use super::{SimilarNames, Source};
+use super::{Source, Tables};
 use crate::names::LIKE_FILE;
 use crate::workspace::Workspace;
 use crate::{Candidate, Dataset, Labels, Sharing};
@@ -44,6 +44,12 @@ impl Precedent<'_> {
     fn tell(&self, workspace: &Workspace, news: std::fmt::Arguments) {
         if workspace.options.sharing != Sharing::Worker {
             say(format_args!("like {}: {news}", self.location));
+        }
+    }
+
+    fn warn(&self, workspace: &Workspace, news: impl std::fmt::Display) {
+        if workspace.options.sharing != Sharing::Worker {
+            warn(format_args!("to be like {}, {news}", self.location));
         }
     }
 }
@@ -87,11 +93,20 @@ impl Numbering {
 
 impl Source {
     /// The same under the numbers of the dataset that the options name, if any. Its files of names are written again.
-    pub fn numbered(mut self, workspace: &Workspace, similar: Option<SimilarNames>) -> Result<Self> {
+    ///
+    /// It was read from those `tables`, or else from arrays.
+    pub fn numbered(mut self, workspace: &Workspace, tables: Option<&Tables>) -> Result<Self> {
         let Some(old) = workspace.options.like else { return Ok(self) };
         self.check_shapes()?;
-        names::renumber(workspace, old, &mut self, similar)?;
-        let (kept, numbers) = ids::renumber(workspace, old, &self)?;
+        names::renumber(workspace, old, &mut self, tables)?;
+        let (kept, numbers) = ids::renumber(workspace, old, &self, tables.is_none())?;
+        if !numbers.is_empty() && tables.is_some_and(|it| !it.vertices.is_empty()) {
+            old.warn(
+                workspace,
+                "the vertices are not in the order of your table. Rows of predictions and of embeddings follow the new \
+                 dataset's ids.txt, which is `Dataset.ids()` in Python, so match them by id",
+            );
+        }
         let (stay, [were, are]) = (kept.count(), [old.dataset.meta().vertices, self.vertices()]);
         old.tell(
             workspace,

@@ -8,16 +8,16 @@ use stratum_base::{BadInput, bad_input};
 use super::Precedent;
 use crate::names::{CLASSES_FILE, EDGE_TYPES_FILE, NODE_TYPES_FILE, PAIR_TYPES_FILE};
 use crate::source::names::Coding;
-use crate::source::{Array, SimilarNames, Source};
+use crate::source::{Array, SimilarNames, Source, Tables};
 use crate::workspace::Workspace;
 
 pub(super) fn renumber(
     workspace: &Workspace,
     old: Precedent,
     source: &mut Source,
-    similar: Option<SimilarNames>,
+    tables: Option<&Tables>,
 ) -> Result<()> {
-    let matched = |file, what| Matching::of(workspace, old, (file, what), similar);
+    let matched = |file, what| Matching::of(workspace, old, (file, what), tables);
     if let Some(classes) = matched(CLASSES_FILE, "classes")? {
         let y = source.y.clone();
         // Only a table's lists of names become floats that are known to be no classes.
@@ -55,8 +55,9 @@ impl Matching {
         workspace: &Workspace,
         old: Precedent,
         (file, what): (&'static str, &str),
-        similar: Option<SimilarNames>,
+        tables: Option<&Tables>,
     ) -> Result<Option<Self>> {
+        let similar = tables.map_or(Some(SimilarNames::Keep), |it| it.similar_names);
         let theirs = old.dataset.names(file)?.map(read_to_string).transpose()?;
         let Some((ours, theirs)) = workspace.written(file).zip(theirs) else { return Ok(None) };
         let (mut coding, had) = (Coding::new(workspace, file, similar), theirs.lines().count());
@@ -82,6 +83,15 @@ impl Matching {
             old.tell(
                 workspace,
                 format_args!("{new} {what} are new, and {gone} have gone but keep their numbers"),
+            );
+        }
+        if tables.is_none() && !numbers.iter().copied().eq(0..count as u32) {
+            old.warn(
+                workspace,
+                format_args!(
+                    "the {what} have other numbers than in your arrays, or some have gone. A module is trained on all in the \
+                     new dataset's {file}, so give it those in torch too, in that order"
+                ),
             );
         }
         workspace.take_back(file)?;

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 import torch
 from torch.nn import functional
-from torch_geometric.nn import GATConv, GCNConv, RGCNConv
+from torch_geometric.data import HeteroData
+from torch_geometric.nn import GATConv, GCNConv, RGCNConv, SAGEConv
 from torch_geometric.utils import k_hop_subgraph
 
 import graphs
@@ -108,3 +109,34 @@ def test_sampled_steps_are_torchs_on_the_same_subgraphs(tmp_path):
         optimizer.step()
     for name, tensor in expected.state_dict().items():
         np.testing.assert_allclose(weights[name], tensor, atol=1e-5, err_msg=name)
+
+
+class NormedByKind(torch.nn.Module):
+    def __init__(self) -> None:
+        super().__init__()
+        self.norm, self.conv = torch.nn.BatchNorm1d(2), SAGEConv(2, 2)
+
+    def forward(self, x_dict, edge_index_dict):
+        rows = self.norm(x_dict["rare"]), x_dict["usual"]
+        return self.conv(rows, edge_index_dict["rare", "to", "usual"])
+
+
+def test_a_kind_that_a_subgraph_lacks_keeps_its_running_statistics(tmp_path):
+    torch.manual_seed(0)
+    data, every = HeteroData(), torch.arange(1500)
+    data["rare"].x, data["usual"].x = torch.randn(300, 2) + 3, torch.randn(1500, 2)
+    data["usual"].y, data["usual"].train_mask = every % 2, every >= 0
+    data["rare", "to", "usual"].edge_index = torch.stack([every[:300], every[:300] // 30 * 150])
+    dataset, module = stratum.Dataset.from_pyg(data, tmp_path / "dataset"), NormedByKind()
+    training = stratum.Training(epochs=1, sampled_steps=30, sampled_rows=256)
+    job = stratum.Job(dataset, tmp_path / "run", module, training=training)
+    weights, counts = job.reference(job.run).weights(epoch=0), set()
+    mean, variance = torch.zeros(2), torch.ones(2)
+    for piece in dataset.subgraphs(30, rows=256):
+        counts.add(len(rows := piece.x[piece.node_type == 0, :2]))
+        if count := len(rows) * 1800 / piece.num_nodes:
+            mean.lerp_(rows.mean(0), 0.1)
+            variance.lerp_(rows.var(0, correction=0) * count / (count - 1), 0.1)
+    assert 0 in counts and 1 not in counts and len(counts) > 1
+    np.testing.assert_allclose(weights["norm.running_mean"], mean, atol=1e-5)
+    np.testing.assert_allclose(weights["norm.running_var"], variance, atol=1e-5)

@@ -326,6 +326,9 @@ impl<'a> Reference<'a> {
         }
         if batch.is_some() {
             means::track(&mut gradient, model, &means);
+            if self.sample.is_some() {
+                sampled::keep_unmeasured(&mut gradient, model, weights);
+            }
         }
         Ok(Outcome { outputs, gradient, pairs_loss, measured })
     }

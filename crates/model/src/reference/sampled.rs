@@ -14,8 +14,9 @@ use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{NARROW_TERMS, Scale, Sources, add_to_wide};
 
 use super::{Reference, last_uses};
+use crate::graph::Role;
 use crate::ops::{Edges, Loops};
-use crate::{Model, Optimizer, State, Tape, shard};
+use crate::{Model, Optimizer, State, Tape, Weights, shard};
 
 /// The learning rate rises over so many steps, and falls to zero over this last share of them.
 const WARMUP_STEPS: f64 = 5.0;
@@ -131,6 +132,22 @@ fn in_step(error: anyhow::Error, step: u64) -> anyhow::Error {
     let Some(Diverged(text)) = error.downcast_ref() else { return error };
     let text = text.replacen(&format!("epoch {step}"), &format!("sampled step {step}"), 1);
     Diverged(text.replacen("the epoch was not saved", "the run has not begun", 1)).into()
+}
+
+/// Has a step keep each running statistic that its subgraph could not measure.
+///
+/// A subgraph may have no vertex of a kind, whose means are then all zero.
+pub(super) fn keep_unmeasured(gradient: &mut Weights, model: &Model, weights: &Weights) {
+    for (param, parameter) in model.parameters_of(0..model.layers()) {
+        if let Role::Running { keep, .. } = parameter.role
+            && gradient[param].iter().all(|it| *it == 0.0)
+        {
+            gradient[param]
+                .iter_mut()
+                .zip(&weights[param])
+                .for_each(|(more, old)| *more = (1.0 - keep) * old);
+        }
+    }
 }
 
 /// The subgraph that the reference is at, in place of its dataset.

@@ -1,8 +1,12 @@
 """Machines come and go with no spare, and only the tiles that must move do."""
 
 import json
+import os
 import signal
 
+import pytest
+
+import graphs
 from faults import Underway
 from harness import Lab, Run, grid
 from sites import MANUAL
@@ -36,3 +40,20 @@ def test_a_job_starts_without_a_late_machine_takes_it_and_deals_out_a_lost_ones_
     moved = sum(was != now for was, now in zip(before, homes(run), strict=True))
     assert moved <= 2 * before.count("a")
     underway.conclude()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_a_run_shrinks_though_its_commands_cgroup_has_filled_up(lab: Lab):
+    """The cgroup's files are made up, in a mount that the command alone sees."""
+    (group := lab.fresh("cgroup")).mkdir()
+    (group / "memory.max").write_text(limit := "8000000000")
+    job = lab.job(lab.dataset(graphs.messy()), **grid(3, 1, machines=3, **MANUAL))
+    script = f'mount --bind {group} /sys/fs/cgroup && exec "$@"'
+    lab.prefix = ["unshare", "--mount", "sh", "-c", script, "-"]
+    underway, lab.prefix = Underway(lab, job), []
+    agents = join(lab, job, underway.train, "abc")
+    underway.save_more()
+    (group / "memory.current").write_text(limit)
+    agents[0].send_signal(signal.SIGINT)
+    underway.wait_for("it to shrink", lambda: job.run.events("replanned"))
+    underway.save_more()

@@ -28,33 +28,51 @@ const V2: Version = Version {
 
 /// How much more this process's cgroups let it have, if any has a limit.
 pub(crate) fn free_bytes() -> Option<u64> {
-    least_free_bytes(Path::new("/sys/fs/cgroup"), &std::fs::read_to_string("/proc/self/cgroup").ok()?)
+    least_of_own(Version::free_bytes)
+}
+
+/// The least of their limits, whatever is in use.
+pub(crate) fn limit_bytes() -> Option<u64> {
+    least_of_own(Version::limit_bytes)
+}
+
+/// One of the figures of the group in a folder.
+type Figure = fn(&Version, &Path) -> Option<u64>;
+
+fn least_of_own(figure: Figure) -> Option<u64> {
+    least(figure, Path::new("/sys/fs/cgroup"), &std::fs::read_to_string("/proc/self/cgroup").ok()?)
 }
 
 /// The least from our own group up. A container's limit is at the root, but Slurm's is on the job's group.
-fn least_free_bytes(mount: &Path, membership: &str) -> Option<u64> {
+fn least(figure: Figure, mount: &Path, membership: &str) -> Option<u64> {
     let own_groups =
         membership.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
             ("", group) => Some((&V2, group)),
             (controllers, group) => controllers.split(',').any(|it| it == "memory").then_some((&V1, group)),
         });
-    let free = own_groups.flat_map(|(version, group)| {
-        Path::new(group).ancestors().filter_map(|it| version.free_bytes(&mount.join(version.folder).join(it)))
+    let figures = own_groups.flat_map(|(version, group)| {
+        Path::new(group).ancestors().filter_map(|it| figure(version, &mount.join(version.folder).join(it)))
     });
-    free.min()
+    figures.min()
 }
 
 impl Version {
+    fn limit_bytes(&self, group: &Path) -> Option<u64> {
+        self.limits.iter().filter_map(|name| number_in(&group.join(name))).min()
+    }
+
     fn free_bytes(&self, group: &Path) -> Option<u64> {
-        let read = |name: &str| std::fs::read_to_string(group.join(name)).unwrap_or_default();
-        let number = |name: &str| read(name).trim().parse::<u64>().ok();
-        let limit = self.limits.iter().filter_map(|name| number(name)).min()?;
-        let stat = read("memory.stat");
+        let (limit, used) = (self.limit_bytes(group)?, number_in(&group.join(self.usage)).unwrap_or(0));
+        let stat = std::fs::read_to_string(group.join("memory.stat")).unwrap_or_default();
         let caches =
             stat.lines().filter_map(|it| it.split_once(' ')).filter(|it| self.caches.contains(&it.0));
         let cached: u64 = caches.filter_map(|(_, bytes)| bytes.parse::<u64>().ok()).sum();
-        Some(limit.saturating_sub(number(self.usage).unwrap_or(0).saturating_sub(cached)))
+        Some(limit.saturating_sub(used.saturating_sub(cached)))
     }
+}
+
+fn number_in(file: &Path) -> Option<u64> {
+    std::fs::read_to_string(file).ok()?.trim().parse().ok()
 }
 
 #[cfg(test)]
@@ -68,7 +86,7 @@ mod tests {
             std::fs::create_dir_all(file.parent().unwrap()).unwrap();
             std::fs::write(file, text).unwrap();
         }
-        least_free_bytes(mount.path(), membership)
+        least(Version::free_bytes, mount.path(), membership)
     }
 
     #[test]

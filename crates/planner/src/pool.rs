@@ -19,10 +19,12 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(10);
 const MOST_OF_CGROUP: f64 = 0.9;
 
 /// Does `work` on a [`pool`]. A cgroup kills where other caps deny memory, so the job is refused just short of its limit.
+///
+/// The group's other processes are not counted. A run's own nodes may fill it, and the refusal would end that run's command.
 pub(crate) fn on_threads<T: Send>(most: usize, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
     let (pool, (working, done)) = (pool(most)?, mpsc::channel::<()>());
     // A limit beyond the process's own caps is never reached.
-    let limit = cgroup_room_bytes().filter(|&limit| limits().all(|cap| limit < cap));
+    let limit = crate::cgroup::limit_bytes().filter(|&limit| limits().all(|cap| limit < cap));
     let Some(limit) = limit else { return pool.install(work) };
     let watch = move || loop {
         if unshared_bytes().is_some_and(|bytes| bytes as f64 > MOST_OF_CGROUP * limit as f64) {

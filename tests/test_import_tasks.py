@@ -2,6 +2,8 @@
 
 import hashlib
 import os
+import re
+import shutil
 import signal
 from pathlib import Path
 
@@ -97,14 +99,33 @@ def test_workers_share_every_kind_of_graph(lab, name):
     assert digests(lab.folder / "data") == made(lab, *command)
 
 
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
 def test_the_features_of_a_table_are_read_once_by_all_workers_together(lab):
-    ids, (vertices, edges) = np.arange(3000), (lab.folder / "vertices", lab.folder / "e.parquet")
-    x = np.random.default_rng(0).random((len(ids), 3))
-    columns = {"id": ids, "label": ids % 3, "row_nr": ids, "odd": ids % 2, "part": ids // 1000}
-    table = pa.table(columns | {"x": list(x), "split": ["train"] * len(ids)})
-    pq.write_to_dataset(table, vertices, ["part"], row_group_size=300)
-    pq.write_table(pa.table({"source": ids, "target": ids * 7 % len(ids)}), edges)
-    command = ["import", vertices, f"--edges={edges}"]
-    reach(lab.start(*command, "data", "--worker"), "waiting")
+    ids, (vertices, edges) = np.arange(60_000), (lab.folder / "vertices", lab.folder / "e.parquet")
+    draw = np.random.default_rng(0)
+    columns = {"id": ids, "label": ids % 3, "row_nr": ids, "odd": ids % 2, "part": ids // 5000}
+    table = pa.table(
+        columns | {"x": list(draw.random((len(ids), 64))), "split": ["train"] * len(ids)}
+    )
+    pq.write_to_dataset(table, vertices, ["part"], row_group_size=2500)
+    ends = draw.integers(len(ids), size=(2, 4_000_000))
+    pq.write_table(pa.table({"source": ends[0], "target": ends[1]}), edges)
+    command, parts = (
+        ["import", vertices, f"--edges={edges}", "--threads=1"],
+        [*vertices.glob("*/*")],
+    )
+    alone = made(lab, *command)
+
+    (traces := lab.fresh("traces")).mkdir()
+    lab.prefix = ["strace", "-ff", "--seccomp-bpf", "-s0", "-e", "trace=/read", f"-o{traces}/of"]
+    lab.prefix += [f"-P{it}" for it in parts]
+    workers = [lab.start(*command, "data", "--worker") for _ in range(2)]
+    for worker in workers:
+        reach(worker, "waiting")
     assert "reading vertices" in lab.stratum(*command, "data", "--share").stderr
-    assert digests(lab.folder / "data") == made(lab, *command)
+    # Each has come past the tables, so it has read what it would by itself.
+    assert all(re.search("communities|writing", worker.finish()) for worker in workers)
+    calls = "".join(it.read_text() for it in traces.iterdir())
+    read_bytes = sum(map(int, re.findall(r"= (\d+)$", calls, re.MULTILINE)))
+    assert 1 <= read_bytes / sum(it.stat().st_size for it in parts) < 1.5
+    assert digests(lab.folder / "data") == alone

@@ -1,5 +1,7 @@
 """Machines find the right addresses and names on hosts as sites really set them up."""
 
+import signal
+
 import pytest
 
 import graphs
@@ -59,6 +61,19 @@ def test_a_host_without_the_interface_says_which_it_has(isolated):
     assert has in hosts.start("c1", "train", job, env=hosts.allocation()).finish(2)
     train = hosts.start("c1", "train", job := job_on_three(isolated, "manual", interface="ib"))
     assert has in hosts.join("c2", job, train.join_address()).finish(2)
+
+
+def test_an_agent_says_how_to_leave_a_network_that_has_gone(isolated):
+    hosts = Hosts(isolated, 2, ETHERNET | FAST)
+    job = job_on_three(isolated, "manual", interface="ib", listen="c1:9000")
+    address = hosts.start("c1", "train", job).join_address()
+    agent = hosts.join("c2", job, address)
+    agent.wait_for("its move", lambda: "listens at 10.20." in agent.log.read_text())
+    agent.send_signal(signal.SIGINT)
+    agent.finish(code=None)
+    hosts.run("c2", "ip", "link", "set", "ib", "down")
+    agent = hosts.join("c2", job, address)
+    agent.wait_for("its word", lambda: "only --interface changes that" in agent.log.read_text())
 
 
 def test_machines_of_one_image_get_names_of_their_own(isolated):

@@ -284,7 +284,12 @@ fn find_addresses(options: &Options, store: &Store<Folder>) -> Result<(SocketAdd
     if interface.is_none() {
         ip_towards(join_address).with_context(|| format!("no route to {}", options.join))?;
     }
-    Ok((join_address, own_ip(interface.as_ref(), [host_in(&options.join).into()])?))
+    match own_ip(interface.as_ref(), [host_in(&options.join).into()]) {
+        Err(error) if interface != options.interface => bad_input!(
+            "{error:#}. This agent keeps the job's `interface` from when it first joined, so only --interface changes that"
+        ),
+        ip => Ok((join_address, ip?)),
+    }
 }
 
 /// Keeps the last port if it can, so that machines that all lose power find each other again unaided.

@@ -187,6 +187,13 @@ def test_a_leaders_full_disk_harms_no_dataset_and_another_disk_will_do(lab):
     assert_whole(lab)
 
 
+@as_root
+def test_a_full_disk_under_the_dataset_is_named(lab):
+    with_volume(lab, "small", 1_000_000)
+    said = lab.stratum("generate", "small/data", *RECIPE, "--share", "--scratch=.", code=1).stderr
+    assert re.search(f"No space.*make room on the disk of {lab.folder}/small", said)
+
+
 @pytest.mark.parametrize("bucket", ["with metadata"], indirect=True)
 def test_a_bucket_gets_little_but_the_dataset(lab, proxy):  # noqa: F811
     command, sent = ["generate", "s3://graphs/made", *RECIPE[:3]], {False: 0, True: 0}

@@ -172,7 +172,11 @@ impl Leader {
         let mut state = lock(&self.state);
         match written.context("cannot write a step's record") {
             Ok(()) => state.took_part = state.deals.remove(record).map_or(0, |deal| deal.members()),
-            Err(error) => self.view.end(End::Failed(format!("{error:#}"))),
+            Err(error) => {
+                let place = self.root.canonicalize().unwrap_or_else(|_| self.root.clone());
+                self.view
+                    .end(End::Failed(format!("{error:#}; make room on the disk of {}", place.display())));
+            }
         }
         self.changed.notify_all();
         state

@@ -2,11 +2,12 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use sha2::{Digest, Sha256};
 use stratum_base::input::read_plain;
 use stratum_base::private;
@@ -110,7 +111,7 @@ impl<'a> Workspace<'a> {
                 let places =
                     scratch.iter().chain([&hidden]).filter(has_work).map(|it| it.name.display().to_string());
                 say_kept(Vec::from_iter(places).join(" and "));
-                return Err(error);
+                return Err(naming_full_disks(error, &destination, options.scratch));
             }
             drop(workspace);
             hidden.clear()?;
@@ -145,7 +146,7 @@ impl<'a> Workspace<'a> {
                 say_kept(own.name.display());
             }
             if !outcome.as_ref().is_err_and(|error| error.is::<BegunAnew>()) {
-                return outcome;
+                return outcome.map_err(|error| naming_full_disks(error, destination, Some(&scratch)));
             }
             own.clear()?;
         }
@@ -222,6 +223,21 @@ pub fn remove_finished_work(destination: &Path, scratch: Option<&Path>, bucket: 
     }
     bucket.remove(TASKS_FOLDER).unwrap_or_else(warn_of_leftovers);
     Ok(true)
+}
+
+/// The kernel does not say which disk is full. A full bucket has its own words.
+fn naming_full_disks(error: anyhow::Error, destination: &Path, scratch: Option<&Path>) -> anyhow::Error {
+    let is_full =
+        |it: &io::Error| matches!(it.kind(), StorageFull | QuotaExceeded) && it.raw_os_error().is_some();
+    if !error.chain().filter_map(|it| it.downcast_ref()).any(is_full) {
+        return error;
+    }
+    let folders =
+        Vec::from_iter(destination.parent().into_iter().chain(scratch).map(|it| it.display().to_string()));
+    anyhow!(
+        "{error:#}; make room on the disk of {}, or put the dataset or --scratch on another",
+        folders.join(" or ")
+    )
 }
 
 fn say_kept(place: impl std::fmt::Display) {

@@ -1,6 +1,7 @@
 """Tiles move from slow machines to the others while the nodes live, and no bit changes."""
 
 import json
+import os
 
 import psutil
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from faults import Underway
 from harness import Background, Lab, grid
 from sites import MANUAL
+from test_disks import Disks
 from test_passes import join
 from test_replanning import on_three_machines, slowed
 from throttle import throttled
@@ -85,3 +87,29 @@ def test_without_replanning_no_tile_moves(lab: Lab) -> None:
         underway.wait_for("it to be named", lambda: underway.run.events("slow"))
         underway.save_more(10)
     assert not underway.run.events("rebalanced")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_tiles_that_move_leave_the_disk_that_the_plan_needs(lab: Lab) -> None:
+    disks = Disks(lab)
+    graph = ["--vertices=20000", "--edges=250000", "--features=1500"]
+    lab.stratum("generate", dataset := lab.fresh("dataset"), *graph)
+    tables = grid(4, 1, {"threads": 1, "hub_degree": 40}, machines=4, **MANUAL)
+    underway = Underway(lab, lab.job(dataset, model={"hidden_channels": 64}, **tables))
+    run, folders = underway.run, [disks.new(400e6) for _ in range(4)]
+    place = ["--join", underway.train.join_address(), "--credentials", run.folder / "credentials"]
+    names = [["--dir", folder, "--name", f"m{at}"] for at, folder in enumerate(folders)]
+    agents = [lab.start("agent", *place, *own) for own in names]
+    underway.save_more()
+    needs = json.loads((run.folder / "assignment.json").read_text())["spec"]["needs"]
+    for folder in folders[2:]:
+        disks.resize(folder, max(it["disk_bytes"] for it in needs))
+    nodes = {it.pid for it in psutil.Process(agents[0].pid).children(recursive=True)}
+    with throttled(list(nodes & set(underway.pids("node"))), share=0.2):
+        since = len(run.events())
+        underway.wait_for(
+            "m0 to be relieved", lambda: min(shares_of(underway, "m0", since), default=1) < 1
+        )
+        underway.save_more()
+    assert max(shares_of(underway, "m2", since) + shares_of(underway, "m3", since)) <= 1
+    assert not run.events("stalled")

@@ -68,20 +68,43 @@ pub fn hold_more(
     if are_read_in_place(context, assignment) {
         return Ok(());
     }
-    let (own, meta) = (own_partitions(assignment, node), &assignment.subject.dataset);
+    let (own, plan) = (own_partitions(assignment, node), &assignment.plan);
     let tiles = Vec::from_iter(BTreeSet::from_iter(amendments.iter().flat_map(|it| it.tiles_for(&own))));
     if !tiles.is_empty() {
-        // No plan has counted them, so they take only what the slot will not need.
-        let count = tiles.len() as u64;
-        let bytes = meta.copy_bytes(count, meta.edges / u64::from(meta.tiles()) * count, 0);
-        let planned = assignment.spec.needs.iter().map(|it| it.disk_bytes).max().unwrap_or(0);
-        let free = stratum_planner::free_disk_bytes(&context.store.0.root)?;
-        let lacking = planned.saturating_sub(context.tile_cache.disk_bytes());
-        anyhow::ensure!(free >= lacking + bytes, "its disk has no room for more tiles");
+        let planned = own.iter().map(|it| plan.counts[it.index()]);
+        let (held, mirrors) = planned.fold((0, 0), |sums, it| (sums.0 + it.tiles, sums.1 + it.mirrors));
+        // With more hubs, the file of mirrors is written anew beside the old one.
+        ensure_room(
+            context,
+            assignment,
+            held,
+            (tiles.len() as u64, if plan.hubs > 0 { plan.hubs + mirrors } else { 0 }),
+        )?;
     }
     let held = context.tile_cache.hold_more(sources(context, assignment), &shares(assignment), tiles);
     keep_only_needed(context, assignment, node);
     held
+}
+
+/// Fails unless so many more tiles and mirrors fit the disk. No plan has counted them, so they take only what no slot could
+/// need beyond the tiles that are `held` already.
+fn ensure_room(
+    context: &AgentContext,
+    assignment: &Assignment,
+    held: u64,
+    (tiles, mirrors): (u64, u64),
+) -> Result<()> {
+    let meta = &assignment.subject.dataset;
+    let planned = assignment.spec.needs.iter().map(|it| it.disk_bytes).max().unwrap_or(0);
+    let lacking = planned.saturating_sub(held * (4 * meta.tile_rows * meta.features) as u64);
+    // Some tiles have far more edges than the mean one.
+    let edges = meta.edges / u64::from(meta.tiles()) * 2 * tiles + assignment.plan.largest_tile_edges;
+    let free = stratum_planner::free_disk_bytes(&context.store.0.root)?;
+    anyhow::ensure!(
+        free >= lacking + meta.copy_bytes(tiles, edges, mirrors),
+        "its disk has no room for more tiles"
+    );
+    Ok(())
 }
 
 fn are_read_in_place(context: &AgentContext, assignment: &Assignment) -> bool {
@@ -152,12 +175,7 @@ pub fn fetch_ahead(context: &AgentContext, Ahead { tiles, listed, hub_degree, hu
         tiles.iter().all(|it| it.0 < meta.tiles()) && listed.iter().all(|&it| u64::from(it) < meta.vertices),
         "the plan is for another dataset"
     );
-    // The running plan has not counted them, so they take only what none of its slots could need.
-    let (count, mirrors) = (tiles.len() as u64, listed.len() as u64 + hubs);
-    let bytes = meta.copy_bytes(count, meta.edges / u64::from(meta.tiles()) * count, mirrors);
-    let planned = assignment.spec.needs.iter().map(|it| it.disk_bytes).max().unwrap_or(0);
-    let free = stratum_planner::free_disk_bytes(&context.store.0.root)?;
-    anyhow::ensure!(free >= planned + bytes, "its disk has no room for more tiles");
+    ensure_room(context, &assignment, 0, (tiles.len() as u64, listed.len() as u64 + hubs))?;
     let mut shares = Shares { hub_degree: *hub_degree, hubs: *hubs, ..shares(&assignment) };
     let run = lock(&context.heartbeat).run.clone();
     let is_silent = |name: &str| {

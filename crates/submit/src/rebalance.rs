@@ -63,6 +63,8 @@ struct Told {
     relief: Option<Relief>,
     /// Whether the agents answer, and the nodes have the room for what is wanted.
     suffices: bool,
+    /// See [`Rebalancer::keep`].
+    is_held: bool,
 }
 
 impl Rebalancer {
@@ -70,8 +72,10 @@ impl Rebalancer {
         Self { dataset, client, following: None, told: Arc::default() }
     }
 
-    /// Starts or ends the thread, as the run calls for.
-    pub fn keep(&mut self, run: &dyn Watched) {
+    /// Starts or ends the thread, as the run calls for. While it `is_held` no tile moves, since machines that fetch ahead for
+    /// another plan would drop what they have fetched.
+    pub fn keep(&mut self, run: &dyn Watched, is_held: bool) {
+        lock(&self.told).is_held = is_held;
         let assignment = run.assignment();
         let Assignment { spec, subject, plan, .. } = &*assignment;
         let placement = run.placement();
@@ -184,7 +188,8 @@ impl Follower {
             let now = self.await_window(&since)?;
             let epoch_seconds = self.observe(known, &shares, &since, &now);
             since = now;
-            if window < 1 << known.setbacks.saturating_sub(1).min(MOST_DOUBLINGS) {
+            if lock(&self.told).is_held || window < 1 << known.setbacks.saturating_sub(1).min(MOST_DOUBLINGS)
+            {
                 continue;
             }
             let done = since[0].after_epoch + since[0].epochs;

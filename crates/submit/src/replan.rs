@@ -185,10 +185,10 @@ impl Replanner {
     /// The assignment to issue now, if any.
     pub fn poll(&mut self, run: &dyn Watched) -> Option<Replanned> {
         self.probes.1.try_iter().for_each(|paces| self.stragglers.on_probe(paces));
-        self.rebalancer.keep(run);
+        let is_short = self.survivors.are_needed(run);
+        self.rebalancer.keep(run, is_short || matches!(self.review, Review::Found(..)));
         self.newcomers.hear(&run.heard(), Instant::now());
-        let found =
-            if self.survivors.are_needed(run) { self.poll_survivors(run) } else { self.poll_review(run) }?;
+        let found = if is_short { self.poll_survivors(run) } else { self.poll_review(run) }?;
         let patience = run.patience() * SHRINK_PATIENCE;
         if let Some((former, _)) = &found.replaces {
             let is_dropped =

@@ -60,13 +60,15 @@ def test_a_lone_machine_that_has_heard_nobody_does_not_say_how_far_the_run_is(la
 
 
 def test_a_newcomer_takes_the_place_of_a_lost_machine(lab):
-    site = Site(lab, replace_after_seconds=5)
+    # Two machines cannot hold three copies. If they could, they would go on alone after the wait.
+    site = Site(lab, replace_after_seconds=5, copies=3)
     before = len(site.run.events())
     site.destroy("a")
     site.await_need()
     assert status(lab, site.run)["state"] == "stalled"
     site.agents["d"] = site.join("d", site.agent_address("c"))
     site.underway.await_recovery(before)
+    assert site.underway.pids("node", machine="d") and not site.run.events("replanned")
     site.underway.conclude()
 
     logits = lab.fresh("logits", ".npy")

@@ -24,7 +24,7 @@ def await_relief(underway: Underway, machine: str) -> None:
     since = len(underway.run.events())
 
     def is_relieved() -> bool:
-        return any(share < 0.7 for share in shares_of(underway, machine, since))
+        return any(share < 0.6 for share in shares_of(underway, machine, since))
 
     underway.wait_for(f"tiles to leave {machine}", is_relieved)
     underway.save_more()

@@ -145,7 +145,17 @@ impl Layout<'_> {
     /// The most bytes that a node can send to its stage's other nodes, and receives from them.
     pub fn exchanged_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
         let (fetched, rows) = (self.fetched_bytes(work, counts), self.row_bytes(work, counts));
-        [0, 1].map(|end| fetched[end] + self.gradient_bytes(work) + rows[end])
+        [0, 1].map(|end| fetched[end] + self.gradient_bytes(work) + rows[end] + self.voted_bytes())
+    }
+
+    /// What a node tells its replicas so that tiles can move: how late each was, and its vote.
+    pub fn voted_bytes(&self) -> f64 {
+        (self.votes() * u64::from(self.split.partitions() - 1) * 2 * (8 + FRAME_OVERHEAD_BYTES)) as f64
+    }
+
+    /// The most votes on moving tiles in a batch.
+    fn votes(&self) -> u64 {
+        (self.programs.may_move_tiles && self.split.partitions() > 1).into()
     }
 
     fn largest_partition(&self) -> &Counts {
@@ -289,12 +299,14 @@ impl Layout<'_> {
     }
 
     /// What a node of `stage` sends to the neighbouring stages at most besides, and receives: the numbers in the notes that
-    /// go back, the clipping factor, and the headers of a large matrix's further frames. They take no time to speak of.
+    /// go back, the clipping factor, the vote on moving tiles, and the headers of a large matrix's further frames. They take no time to speak of.
     pub fn noted_bytes(&self, stage: usize, work: &Work, counts: &Counts) -> [f64; 2] {
         let clips = self.job.optimizer.clip_grad_norm.is_some();
         let words = usize::from(clips) * self.programs.model.layers()
             + usize::from(self.job.training.rounds()) * Harm::WORDS;
         let [back, on] = [8 * words as u64, u64::from(clips) * (8 + FRAME_OVERHEAD_BYTES)];
+        let word = self.votes() * (16 + FRAME_OVERHEAD_BYTES);
+        let [back, on] = [back + word, on + 2 * word];
         let [before, after] = [stage > 0, stage + 1 < self.stages as usize].map(u64::from);
         let frames = |way: usize| {
             (work.handed_words[way] * self.graph.rows(counts) as f64 / HANDOFF_WORDS as f64).floor()

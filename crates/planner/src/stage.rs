@@ -181,12 +181,14 @@ pub(crate) struct Programs {
     pub packed_share: f64,
     /// The share of its sums that the sum before predicts.
     pub resemblance: f64,
+    /// Whether tiles may move between partitions, if there are several.
+    pub may_move_tiles: bool,
     summaries: Cache<Key, Arc<Summary>, Bytes>,
 }
 
 impl Programs {
     /// Evaluation counts as work only if every epoch has it, so that the prediction is of a usual epoch.
-    pub fn new(model: Model, meta: &Meta, Job { optimizer, training, .. }: &Job) -> Result<Self> {
+    pub fn new(model: Model, meta: &Meta, job @ Job { optimizer, training, .. }: &Job) -> Result<Self> {
         let (batches, score_blocks) =
             (training.batches_per_epoch, Objective::new(meta.labels, training)?.score_blocks());
         let epoch = |evaluates: bool, more_blocks: usize| Epoch {
@@ -209,6 +211,7 @@ impl Programs {
             heaviest: epoch(training.eval_every > 0, mass_blocks),
             packed_share: packed_share(&model, training.epochs * batches),
             resemblance: delta_coding::resemblance(&model),
+            may_move_tiles: crate::rebalance::may_move_tiles(job, &model),
             summaries: Cache::with_options(room, Bytes, Default::default(), Default::default()),
             meta: meta.clone(),
             links: Links::new(&model, meta, training)?,

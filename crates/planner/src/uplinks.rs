@@ -52,7 +52,7 @@ impl Layout<'_> {
             let outsiders = partitions - size;
             let dealt_with = if racks.relays() { other_racks.midpoint(outsiders / size) } else { outsiders };
             let summed = self.summed_bytes(work) * dealt_with / (partitions - 1.0);
-            size * (self.row_bytes(work, counts)[0] + summed + self.sorted_bytes(work))
+            size * (self.row_bytes(work, counts)[0] + summed + self.sorted_bytes(work) + self.voted_bytes())
         });
         each.chain(split.counts.iter().map(|counts| self.fetched_bytes(work, counts)[0])).sum()
     }

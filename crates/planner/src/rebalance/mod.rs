@@ -36,11 +36,14 @@ const SPARED: f64 = 0.003;
 
 /// Whether a job's tiles may move while its nodes live.
 pub fn may_rebalance(job: &Job, model: &Model, plan: &Plan) -> bool {
+    may_move_tiles(job, model) && plan.partitions() > 1
+}
+
+pub(crate) fn may_move_tiles(job: &Job, model: &Model) -> bool {
     job.plan.replan != Some(false)
         && job.plan.random_tiles.is_none()
         && job.training.staleness == 0
         && model.tables().is_empty()
-        && plan.partitions() > 1
 }
 
 impl Running<'_> {

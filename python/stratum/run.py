@@ -148,7 +148,7 @@ class Run:
         execute("verify", self.path, *flags({"recompute": recompute, "dataset": dataset}))
 
     def export(self, out: PathLike, epoch: Which = "latest") -> None:
-        """Writes an epoch's `state_dict` as safetensors. Epoch 0 is the initial weights."""
+        """Writes an epoch's `state_dict` as safetensors. Epoch 0 precedes all exact epochs."""
         self._export(epoch, out)
         for listener in list(export_listeners):
             listener(self, out)

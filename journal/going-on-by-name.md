@@ -74,6 +74,15 @@ Zeros were the first design, and they met the goal. The next epochs showed that 
 The likely reason is that Adam corrects no bias late in a run, so a row with no squares takes steps several times the learning rate. A batch draws only 256 negatives, so for dozens of steps nothing pushes that row back, and it
 outranks right answers. The size hardly matters over a factor of 50. The geometric mean was chosen because hubs cannot raise it. So the goal's own figure got worse by 0.002, and the epochs after it better by 0.03.
 
+## Another split
+
+At first `--from` took another fold in silence, and scored the new run on what the old one had learned.
+
+| option | verdict |
+|---|---|
+| record the draw in the dataset | It would need no old dataset. But it is blind to a user's own split and to stored datasets, and would refuse harmless changes, such as training on the former validation set. Not built. |
+| **compare the splits** | Chosen. Up to 32,768 of validation and of test each are looked up among the old training vertices or pairs, and more than 1% is refused. No format changes. It needs both datasets in folders, and warns otherwise. Its passes over the vertices and pairs were not timed on a large graph. |
+
 ## What is weak
 
 - DistMult still dips by up to 0.02 while the new vertices settle. More negatives, or drawing the new vertices first, were not tried.

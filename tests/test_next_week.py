@@ -16,7 +16,7 @@ from test_from import contents, reference_from, successor
 from test_like import NEW, OLD
 from test_passes import job_by_hand, join
 from test_supply import bucket  # noqa: F401
-from weeks import CLASSES, RELATIONS, imported, with_kinds, with_labels, with_pairs
+from weeks import CLASSES, RELATIONS, SPLITS, imported, with_kinds, with_labels, with_pairs
 
 LEARNED = {"embeddings": "learned", "num_layers": 2}
 
@@ -55,7 +55,8 @@ def test_what_stays_keeps_its_bits_and_only_what_is_new_is_drawn(lab, task):
     new = next_week(lab, old, sources[1], **grid(3, 1))
     was = state_by_name(old.run, 6, old.tables["dataset"])
     shutil.rmtree(old.tables["dataset"])
-    assert "after epoch 6" in lab.stratum("train", new, "--from", old.run).stderr
+    said = lab.stratum("train", new, "--from", old.run).stderr
+    assert "after epoch 6" in said and said.count("warning: the split cannot be compared") == 1
     now = state_by_name(new.run, 6, new.tables["dataset"])
     assert {id for _, id in now} == {None, *(f"P{it}" for it in NEW)}
     assert {name for name, _ in now} == {name for name, _ in was}
@@ -133,11 +134,38 @@ def test_so_it_does_whatever_becomes_of_the_preconditioner(lab, longest_side):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no dataset records its draw")
-def test_going_on_from_another_fold_is_warned_of(lab):
+def test_another_split_of_the_pairs_is_refused(lab):
     lab.train(old := lab.job(imported(lab, with_pairs(lab, OLD)), model=LEARNED))
-    new = next_week(lab, old, with_pairs(lab, OLD, split="--fold=2/5"))
-    assert re.search("warning: .*split", lab.stratum("train", new, "--from", old.run).stderr)
+    like = ["--like", old.tables["dataset"]]
+    for arguments in [
+        with_pairs(lab, OLD, split="--fold=2/5"),
+        [*with_pairs(lab, NEW, 1, split="--fold=2/5"), *like],
+        [*with_pairs(lab, NEW, 1), "--split-seed=1", *like],
+    ]:
+        new = successor(lab, old, 8, dataset=str(imported(lab, arguments)))
+        for command in (["train", new], ["reference", new, "--run", lab.fresh("reference")]):
+            refusal = lab.stratum(*command, "--from", old.run, code=2).stderr
+            assert "has another split" in refusal and "the same --fold" in refusal
+        assert not new.run.folder.exists()
+    same = next_week(lab, old, with_pairs(lab, NEW, 1))
+    assert "warning: the split" not in lab.stratum("train", same, "--from", old.run).stderr
+
+
+def test_a_split_of_ones_own_may_change_only_if_nothing_learned_is_held_out(lab):
+    lab.train(old := lab.job(imported(lab, with_labels(lab, OLD))))
+    shifted = next_week(lab, old, with_labels(lab, NEW, 1, split=lambda it: SPLITS[(it + 1) % 5]))
+    refusal = lab.stratum("train", shifted, "--from", old.run, code=2).stderr
+    assert re.search(r"trained on \d\d+% of its validation vertices", refusal)
+    wider = ("train", "train", "train", "train", "val")
+    new = next_week(lab, old, with_labels(lab, NEW, 1, split=lambda it: wider[it % 5]))
+    assert "warning: the split" not in lab.stratum("train", new, "--from", old.run).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that dataset had the split")
+def test_another_fold_is_refused_when_it_has_replaced_the_old_dataset(lab):
+    lab.train(old := lab.job(dataset := imported(lab, with_pairs(lab, OLD)), model=LEARNED))
+    lab.stratum("import", *with_pairs(lab, OLD, split="--fold=2/5"), dataset)
+    lab.stratum("train", successor(lab, old, 8), "--from", old.run, code=2)
 
 
 def test_weeks_may_be_skipped_and_chained_through_kills_and_backups(lab):

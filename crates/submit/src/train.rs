@@ -1,6 +1,7 @@
 //! `stratum train`: begin or resume a run, and follow it to its end.
 
 mod old_run;
+mod old_split;
 pub(crate) mod origin;
 
 use std::path::PathBuf;

@@ -10,6 +10,7 @@ use stratum_graph::{Dataset, IDS_FILE, Kept, LIKE_FILE, NODE_TYPES_FILE};
 use stratum_model::Op;
 use stratum_model::shard::{Growth, Numbered, Origin};
 
+use super::old_split;
 use crate::given::misfit;
 
 /// The run in the folder `path`.
@@ -48,11 +49,16 @@ impl OldRun<'_> {
             bad_input!("{}, and give the columns in the same order. {advice}", self.unlike(&why));
         }
         let has_other_kinds = origin.digest(NODE_TYPES_FILE) != ours.get(NODE_TYPES_FILE);
-        let growth =
-            Growth::between((&old.model, &old.dataset), (&new.model, &new.dataset), kept, has_other_kinds);
+        let growth = Growth::between(
+            (&old.model, &old.dataset),
+            (&new.model, &new.dataset),
+            kept.clone(),
+            has_other_kinds,
+        );
         let mut changes = new.changes_on_another_dataset(old);
         changes.extend(growth.as_ref().err().filter(|_| changes.is_empty()).cloned());
-        Subject::refuse_to_go_on(self.path, &changes).map(|()| growth.ok())
+        Subject::refuse_to_go_on(self.path, &changes)?;
+        old_split::check(self.path, old, dataset, &kept).map(|()| growth.ok())
     }
 
     /// With the command that makes a dataset like the run's.

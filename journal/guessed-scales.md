@@ -4,7 +4,7 @@
 [The exchange](../docs/exchange.md#many-partitions) describes them. No bit changes.
 
 **Together the three that could be taken in turns gain about a tenth on emulated links with a long delay, and nothing that shows under pauses.** The wider windows gained about as much again in one pair of runs.
-None of these trials was on separate machines.
+None of these trials was on separate machines. There, on 128, [the build with all of them](shares-follow-speed.md#where-the-time-goes) takes 303 to 429 ms for an exchange and b704d41e 678 to 916. Which change gains how much of that is not known.
 
 | time of an exchange, with wider windows throughout | 10 ms, uneven links | 100 ms | 100 ms, again | 10 ms, with pauses |
 |---|---|---|---|---|

@@ -12,7 +12,10 @@ The dataset's folder or bucket gets only the dataset, and the few kilobytes by w
 | core-seconds, without the server's | 34 | 23 | 98 | 40 |
 
 These are single runs of `benchmarks/import_workers.py` on 4 cores of a busy host, which all processes and the server shared. So the counts hold, and the seconds show only that waiting for the store is gone.
-The core-seconds also include [an earlier change](import-on-all-threads.md). **It has not run on separate machines,** only in network namespaces of one.
+The core-seconds also include [an earlier change](import-on-all-threads.md).
+
+**On separate machines, four times as many gain only 1.39 times, where the goal was 3.** A graph of 0.5B edges took 117 s on 8 machines and 84 s on 32, in one run each, with the same fingerprint.
+Clustering took 49 and 42 s of those, so it is what stands in the way.
 
 ## The problem
 

@@ -3,7 +3,40 @@
 **Decision.** Tiles move between two epochs while the nodes live. A move is an *amendment* of the plan that the run was issued with. It is never saved, and every generation begins without one.
 One rule sets the shares after each forward pass. [The manual](../docs/shares.md) describes it. No bit changes.
 
-RESULTS
+**On real machines it has shown no gain of its own.** The main job on 128 machines is 2.3 times as fast as b704d41e, where the goal was 3, but it is as fast with `replan = false`.
+So that gain belongs to [the exchange](guessed-scales.md) and [the work before it](sums-on-arrival.md). On 11 machines nothing has changed. [The manual's table](../docs/scaling.md#on-11-and-128-machines) has the runs in turns with b704d41e.
+
+| s, by later epoch | tiles move | `replan = false` |
+|---|---|---|
+| 128 machines, in the same turns | 20.8, 21.3, 23.0, 29.4; 25.6, 27.9; 35.0, 24.9 | 23.9, 23.9 |
+| 11 other machines, two turns | 64.7, 56.4; 54.4, 51.6 | 54.2, 52.9; 52.7, 54.4 |
+
+On 128 machines a move paused the run for 0.7 to 1.9 s, where the goal was 0.5, and 3 to 7 machines had no share. A run before the exchange's changes, on more crowded hosts, took 44.7 s.
+
+On one host, with a machine held to half its speed, three runs kept 63% to 67% of the undisturbed rate and b704d41e 61%. The goal was 78%. Pauses took 0.12 to 0.32 s, and one undisturbed run moved tiles too.
+A machine that recovers does not get all its tiles back, as its fixed costs over a small share read as a slow pace.
+
+## Where the time goes
+
+These are the later epochs of one run each, from `benchmarks/where_time_goes.py`. Shares are of all cores. *Others* is the kernel's own work, which includes the tunnels.
+
+| | forward | backward | reduction | an exchange | nodes | others | stolen | idle |
+|---|---|---|---|---|---|---|---|---|
+| 128, b704d41e, its best run | 22.4 s | 22.2 s | 3.4 s | 678 ms | 8% | 15% | 5% | 70% |
+| 128, the best run | 11.3 s | 11.9 s | 0.15 s | 303 ms | 14% | 16% | 4% | 64% |
+| 128, the worst run | 14.7 s | 14.5 s | 0.17 s | 429 ms | 12% | 14% | 6% | 66% |
+| 128, `replan = false` | 11.1 s | 12.7 s | 0.15 s | 344 ms | 14% | 16% | 6% | 63% |
+| 128, int8 | 11.4 s | 10.7 s | 0.33 s | 286 ms | 12% | 15% | 7% | 65% |
+| 128, int8, b704d41e | 11.7 s | 12.6 s | 3.7 s | 360 ms | 11% | 16% | 7% | 65% |
+| 11, the first run | 34.2 s | 33.8 s | 0.0 s | 984 ms | 34% | 26% | 7% | 31% |
+
+**What stands in the way on 128 machines is not bytes.** Int8 sends 46 GB for float32's 200, and takes as long, with the same share in the kernel. That points to a cost for each packet or each wait, which we have not yet told apart.
+On 11 machines an epoch takes 1.2 to 1.4 times what bare TCP needs for its bytes, so there only fewer bytes can gain much.
+
+## Twenty epochs with faults
+
+With the defaults on 128 machines, three were given notice and three destroyed, and nobody typed anything. The run finished in 776 s, and **all 20 epochs have the hashes of an undisturbed run on 11 machines.**
+The notices cost 3, 3 and about 22 s, and each loss a stall of 22 to 25 s. One of the new plans used only 105 machines, and the later ones 124, 123 and 122.
 
 ## The problem
 
@@ -70,7 +103,7 @@ With even shares, epochs took 5.3 to 6.3 s with it and 5.7 to 7.7 without. With 
 Where tiles can move, the planner no longer tries new sizes on the same machines, and does not search when only single machines have changed. Its trials remain for other grids, for spares, and for jobs with staleness or learned embeddings.
 It is told each epoch as that would have been with the plan's own shares, and a rival must beat what the epoch really took.
 
-## The questions for separate machines
+## Why separate machines
 
-One host has no machines whose hosts take their cores for minutes. On 11 and on 128 machines of 4 cores: do the nodes' own measures find the machines that hold the others up, and how long is the pause?
+One host has no machines whose hosts take their cores for minutes. On 11 and on 128 machines of 4 cores we asked: do the nodes' own measures find the machines that hold the others up, and how long is the pause?
 On 48: would threads that never sleep be robbed less? With all that built: what is the main job's table, in turns with the release? And do 20 epochs on 128 machines keep their bits while machines are destroyed and leave?

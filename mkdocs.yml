@@ -43,6 +43,7 @@ nav:
       - docs/quickstart.md
       - docs/from-pyg.md
       - docs/study.md
+      - docs/limits.md
   - Data:
       - docs/datasets.md
       - docs/tables.md
@@ -59,6 +60,8 @@ nav:
       - docs/ray.md
       - docs/slurm.md
       - docs/planning.md
+      - docs/machines.md
+      - docs/changing-plans.md
       - docs/shares.md
       - docs/faults.md
       - docs/etcd.md

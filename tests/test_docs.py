@@ -60,7 +60,7 @@ def test_the_reference_page_has_every_key_at_its_default(lab):
             assert default is None or shown[table][key] == default, key
 
 
-@pytest.mark.parametrize("table, page", [("cluster", "reference.md"), ("plan", "planning.md")])
+@pytest.mark.parametrize("table, page", [("cluster", "reference.md"), ("plan", "changing-plans.md")])
 def test_every_key_of_the_placement_is_documented(lab, table, page):
     """The keys are taken from the error for an unknown one."""
     job = lab.job(lab.dataset(graphs.messy()), **{table: {"no_such_key": 1}})

@@ -1,7 +1,7 @@
 # Bugs
 
 Each page tells how a bug showed, its cause, the fix or the attempts, its test, and the cost. The letters and numbers are those of the list made at c4cd5c8.
-Those that are still open are also in the [known issues](../../README.md#known-issues).
+Those that are still open are also in the [known issues](../../docs/known-issues.md).
 
 ## Something saved was lost, or could not be had
 

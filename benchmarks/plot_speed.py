@@ -1,4 +1,4 @@
-"""Draws the README's figure from the first table of journal/speed.md. It needs matplotlib."""
+"""Draws journal/speed.png from the first table of journal/speed.md. It needs matplotlib."""
 
 import re
 from pathlib import Path

@@ -3,9 +3,66 @@
 The present results are in [docs/scaling.md](../docs/scaling.md) and [docs/halvard.md](../docs/halvard.md). This is how they came about, and what earlier builds
 measured. Traffic went through tunnels that use the machines' own cores. Most figures are single runs of a few epochs.
 
+## On 11 and 128 machines, against 0.2.0
+
+`benchmarks/on_machines.py` ran 78da0534 and release 0.2.0 in turns, with the defaults, from new weights. A cell has the seconds of each epoch after the first, and semicolons part the runs.
+All runs of one precision gave the same bits.
+
+| machines | precision | 78da0534 | 0.2.0 | means | GB an epoch | bare TCP, MB/s |
+|---|---|---|---|---|---|---|
+| 11 | float32 | 69.7, 67.0; 68.3, 83.5; 68.5, 61.1 | 73.4, 70.1; 67.9, 67.2; 72.3, 69.0 | **69.7** and 70.0 | 110 | 171 to 205 |
+| 128 | float32 | 20.8, 21.3, 23.0, 29.4; 25.6, 27.9; 35.0, 24.9 | 49.6, 46.6; 58.1, 73.1; 71.3, 77.2 | **26.8** and 62.6 | 200 | 63 to 139 |
+| 128 | int8 | 20.8, 24.8 | 30.7, 25.9 | **22.8** and 28.3 | 46 | 75 to 101 |
+
+So 128 machines are 2.6 times as fast as 11, which is **an efficiency of 22%**, and their cores are idle for two thirds of the time. Most of those plans used 126 machines.
+The planner promised 66 to 71 s on 11 machines and 23 to 26 s on 128, but only 10 s for int8. Links differ: 11 machines whose links carried 286 MB/s took 48 to 60 s.
+[Another page](shares-follow-speed.md#where-the-time-goes) shows where the time goes.
+
+## From 8 to 32 machines, in two precisions
+
+These and the 1,000 nodes below were measured at ef3d3a8, on virtual machines of 4 cores and 16 GB, without the [guards against flipped bits](bugs/flipped-bit-in-hand.md), which cost time.
+Plain TCP among all machines carried 228 MB/s. Only the submitter had the dataset, the links were probed, replanning was off, and every epoch was saved.
+Each row is one run of three epochs, without the first. Up to four ran at once, on separate machines of one network, and such machines differ in speed.
+The grid and the prediction are the planner's own. *GB a link* is what the busiest machine sends in an epoch, and *cut allows* is the efficiency
+that those bytes alone would give.
+
+![Seconds an epoch against machines, measured and predicted](scaling.png)
+
+| precision | machines | grid | epoch | predicted | error | efficiency | GB a link | cut allows |
+|---|---|---|---|---|---|---|---|---|
+| float32 | 8 | 8x4 | 92.5 s | 69.0 s | -25% | 100% | 14.6 | 100% |
+| | 16 | 16x3 | 41.3 s | 37.0 s | -10% | 112% | 9.5 | 77% |
+| | 32 | 32x2 | 30.0 s | 26.3 s | -12% | 77% | 6.0 | 60% |
+| int8 | 8 | 8x3 | 30.3 s | 26.6 s | -12% | 100% | 4.2 | 100% |
+| | 16 | 16x1 | 22.1 s | 17.4 s | -21% | 68% | 2.8 | 74% |
+| | 32 | 32x1 | 15.8 s | 13.1 s | -17% | 48% | 1.8 | 59% |
+
+**The aim of 70% from 8 to 32 machines is missed in int8, and float32's 77% does not show that it is met.** Its run on 8 machines spilled to disk and moved only
+157 MB/s a link, where the run on 16 moved 229. From 16 to 32 machines the efficiency is about 70% in both precisions.
+
+The cut is the limit. A fifth of the stand-in's edges lead anywhere at all. With few partitions, a vertex's far neighbours share a partition, and so a
+partial sum, but with many they seldom do. On 32 machines about two thirds of an epoch are spent waiting for links.
+
+All runs of one precision have the same bits in all three epochs, though none was checked against `stratum reference`. None stalled. Memory was predicted
+2% to 4% too high. The expected bytes, which are a mean over the run, were 2% to 11% above those of its last epoch.
+
+### 1,000 nodes on 50 of those machines
+
+The same job in float32, pinned to 50 partitions by 20 stages on 50 of those machines, has the same bits as the runs above.
+
+| | measured | predicted |
+|---|---|---|
+| from the command until the nodes had started | 17 s | |
+| an epoch, after the first | **32.4 s** | 25.2 s |
+| the fullest node | 302 MB | 344 MB |
+| bytes in each of the three epochs | 428, 402 and 390 GB | 398 GB, at most 455 |
+
+There was no stall. The first epoch took 39.5 s and moved 8% more bytes than the later ones. [Another page](packets.md) has
+faults at this size, and [halvard.md](../docs/halvard.md#a-tenth-of-it-measured) has a graph of 1.25B edges.
+
 ## A tenth of Halvard, twice
 
-Both runs were GCNII 48 x 256 in int8 on 40M vertices, with 64 machines of 4 cores on offer. The second, and the present curves, ran at `ef3d3a8`. The graphs came
+Both runs were GCNII 48 x 256 in int8 on 40M vertices, with 64 machines of 4 cores on offer. The second, and the curves from 8 to 32 machines, ran at `ef3d3a8`. The graphs came
 from different generators with much the same recipe, and the machines were not the same, so the comparison is rough.
 
 | | before delta coding | at `ef3d3a8` |

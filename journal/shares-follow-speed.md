@@ -4,7 +4,7 @@
 One rule sets the shares after each forward pass. [The manual](../docs/shares.md) describes it. No bit changes.
 
 **On real machines it has shown no gain of its own.** The main job on 128 machines is 2.3 times as fast as b704d41e, where the goal was 3, but it is as fast with `replan = false`.
-So that gain belongs to [the exchange](guessed-scales.md) and [the work before it](sums-on-arrival.md). On 11 machines nothing has changed. [The manual's table](../docs/scaling.md#on-11-and-128-machines) has the runs in turns with b704d41e.
+So that gain belongs to [the exchange](guessed-scales.md) and [the work before it](sums-on-arrival.md). On 11 machines nothing has changed. [Another page](scale.md#on-11-and-128-machines-against-020) has the runs in turns with b704d41e.
 
 | s, by later epoch | tiles move | `replan = false` |
 |---|---|---|

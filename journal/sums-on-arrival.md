@@ -96,7 +96,7 @@ Nine in ten machines have made all their frames after 276 ms. Then all wait for 
 ## One host, and int8
 
 One host has no late links, so there the design can only cost. A round added all peers' sums to a chunk while it was in cache. Now each frame touches totals that are spread over many rows. That shows in int8, whose other work is small.
-Commit 4153b911, on the branch `trial-locality`, has these trials:
+These trials were in commit 4153b911, on a branch `trial-locality`. Neither exists any longer, so the code of the three that were not kept is lost, and only their figures remain:
 
 | change | int8 | kept |
 |---|---|---|

@@ -6,6 +6,7 @@ import re
 import sys
 import tomllib
 from pathlib import Path
+from statistics import mean
 
 import pytest
 
@@ -60,7 +61,9 @@ def test_the_reference_page_has_every_key_at_its_default(lab):
             assert default is None or shown[table][key] == default, key
 
 
-@pytest.mark.parametrize("table, page", [("cluster", "reference.md"), ("plan", "changing-plans.md")])
+@pytest.mark.parametrize(
+    "table, page", [("cluster", "reference.md"), ("plan", "changing-plans.md")]
+)
 def test_every_key_of_the_placement_is_documented(lab, table, page):
     """The keys are taken from the error for an unknown one."""
     job = lab.job(lab.dataset(graphs.messy()), **{table: {"no_such_key": 1}})
@@ -71,12 +74,11 @@ def test_every_key_of_the_placement_is_documented(lab, table, page):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the planner's model of time is up to 25% short"
+    strict=True, raises=AssertionError, reason="some of the planner's times are too short"
 )
 def test_the_times_measured_on_real_machines_were_predicted_within_15_percent():
-    series = json.loads((ROOT / "benchmarks/scaling.json").read_text())
-    runs = [run for curve in series for run in curve["points"].values()]
-    assert max(abs(run["predicted_seconds"] / run["epoch_seconds"] - 1) for run in runs) <= 0.15
+    runs = json.loads((ROOT / "benchmarks/scaling.json").read_text())
+    assert max(abs(run["predicted_seconds"] / mean(run["seconds"]) - 1) for run in runs) <= 0.15
 
 
 @pytest.mark.parametrize(("column", "precision"), [(2, "float32"), (3, "int8")])

@@ -44,12 +44,18 @@ def test_muon_steps_nearly_as_torchs_own(twins):
         assert np.linalg.norm(ours - theirs) < 0.15 * np.linalg.norm(theirs - first[name]), name
 
 
-def test_a_job_file_gets_torchs_defaults(imported, lab):
+@pytest.mark.parametrize(
+    ("kind", "optimizer", "epochs"), [("muon", Muon, 2), ("soap", stratum.SOAP, 12)]
+)
+def test_a_job_file_gets_pythons_defaults(imported, lab, kind, optimizer, epochs):
     dataset = imported("messy")[1]
-    job = lab.job(dataset.path, optimizer={"kind": "muon"}, training={"epochs": 2})
-    model, training = stratum.GCNII(4, 24, dropout=0.3), stratum.Training(epochs=2)
-    spelt_out = stratum.Job(dataset, lab.fresh("run"), model, Muon(lr=0.01), training)
+    job = lab.job(dataset.path, optimizer={"kind": kind}, training={"epochs": epochs})
+    model, training = stratum.GCNII(4, 24, dropout=0.3), stratum.Training(epochs=epochs)
+    spelt_out = stratum.Job(dataset, lab.fresh("run"), model, optimizer(lr=0.01), training)
     expected = spelt_out.reference(spelt_out.run).history[-1].weights_sha256
     assert lab.reference(job).history()[-1][1] == expected
+
+
+def test_muons_defaults_are_torchs():
     defaults = torch.optim.Muon([torch.zeros(1, 1)]).defaults
     assert {key: getattr(Muon(), key) for key in defaults} == defaults | {"weight_decay": None}

@@ -58,15 +58,6 @@ def test_and_nearly_so_with_both(twins, name, model):
     assert max(layer_errors(ours, exact).values()) < 0.02
 
 
-def test_a_job_file_gets_pythons_defaults(imported, lab):
-    dataset = imported("messy")[1]
-    job = lab.job(dataset.path, optimizer={"kind": "soap"}, training={"epochs": 12})
-    model, training = stratum.GCNII(4, 24, dropout=0.3), stratum.Training(epochs=12)
-    spelt_out = stratum.Job(dataset, lab.fresh("run"), model, SOAP(lr=0.01), training)
-    expected = spelt_out.reference(spelt_out.run).history[-1].weights_sha256
-    assert lab.reference(job).history()[-1][1] == expected
-
-
 def test_tables_pairs_and_int8_go_on_from_a_run_with_the_same_bits(lab):
     tables = {"model": {"embeddings": "learned"}, "optimizer": {"kind": "soap"}, **grid(2, 2)}
     training = {"epochs": 2, "precision": "int8"}

@@ -81,7 +81,9 @@ At first `--from` took another fold in silence, and scored the new run on what t
 | option | verdict |
 |---|---|
 | record the draw in the dataset | It would need no old dataset. But it is blind to a user's own split and to stored datasets, and would refuse harmless changes, such as training on the former validation set. Not built. |
-| **compare the splits** | Chosen. Up to 32,768 of validation and of test each are looked up among the old training vertices or pairs, and more than 1% is refused. No format changes. It needs both datasets in folders, and warns otherwise. Its passes over the vertices and pairs were not timed on a large graph. |
+| **compare the splits** | Chosen. Up to 32,768 of validation and of test each are looked up among the old training vertices or pairs, and more than 1% is refused. No format changes. Of a bucket it copies the vertices and the pairs. Its passes over those were not timed on a large graph. |
+| warn if the old dataset cannot be read | The first design. It left the wrong answer in the default, so the job is now refused, and `--old-dataset` or `--same-split` is the way on. No release had `--from` on another dataset. |
+| have each run record a sample of what it trains on | It would need no old dataset. But every run would read all vertices and pairs as it starts, and a sample of a million among 10 billion training pairs holds one of 10,000 held-out ones. Not built. |
 
 ## What is weak
 

@@ -55,8 +55,8 @@ def test_what_stays_keeps_its_bits_and_only_what_is_new_is_drawn(lab, task):
     new = next_week(lab, old, sources[1], **grid(3, 1))
     was = state_by_name(old.run, 6, old.tables["dataset"])
     shutil.rmtree(old.tables["dataset"])
-    said = lab.stratum("train", new, "--from", old.run).stderr
-    assert "after epoch 6" in said and said.count("warning: the split cannot be compared") == 1
+    assert "--same-split" in lab.stratum("train", new, "--from", old.run, code=2).stderr
+    assert "after epoch 6" in lab.stratum("train", new, "--from", old.run, "--same-split").stderr
     now = state_by_name(new.run, 6, new.tables["dataset"])
     assert {id for _, id in now} == {None, *(f"P{it}" for it in NEW)}
     assert {name for name, _ in now} == {name for name, _ in was}
@@ -85,7 +85,9 @@ def test_what_stays_keeps_its_bits_and_only_what_is_new_is_drawn(lab, task):
         (8, False),
     ]
     assert status(lab, new.run)["best"]["epoch"] == 8
-    assert new.run.history() == reference_from(lab, new, old).history()
+    reference = Run(lab.fresh("reference"))
+    lab.stratum("reference", new, "--run", reference, "--from", old.run, "--same-split")
+    assert new.run.history() == reference.history()
     lab.stratum("verify", new.run)
     assert contents(old.run) == before
 
@@ -161,11 +163,27 @@ def test_a_split_of_ones_own_may_change_only_if_nothing_learned_is_held_out(lab)
     assert "warning: the split" not in lab.stratum("train", new, "--from", old.run).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that dataset had the split")
 def test_another_fold_is_refused_when_it_has_replaced_the_old_dataset(lab):
     lab.train(old := lab.job(dataset := imported(lab, with_pairs(lab, OLD)), model=LEARNED))
+    shutil.copytree(dataset, moved := lab.fresh("moved"))
     lab.stratum("import", *with_pairs(lab, OLD, split="--fold=2/5"), dataset)
-    lab.stratum("train", successor(lab, old, 8), "--from", old.run, code=2)
+    train = ["train", new := successor(lab, old, 8), "--from", old.run]
+    for options in ([], ["--old-dataset", dataset]):
+        refusal = lab.stratum(*train, *options, code=2).stderr
+        assert "holds another dataset" in refusal and "--old-dataset" in refusal
+    assert "has another split" in lab.stratum(*train, "--old-dataset", moved, code=2).stderr
+    assert not new.run.folder.exists()
+    lab.stratum("import", *with_pairs(lab, NEW, 1), dataset, "--like", moved)
+    lab.stratum(*train, "--old-dataset", moved)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the named run is compared")
+def test_what_an_earlier_run_of_a_chain_has_learned_is_not_held_out(lab):
+    lab.train(first := lab.job(imported(lab, with_labels(lab, OLD))))
+    fewer = with_labels(lab, [it for it in OLD if it % 5])
+    lab.stratum("train", second := next_week(lab, first, fewer), "--from", first.run)
+    back = with_labels(lab, OLD, split=lambda it: SPLITS[it % 5 or 3])
+    lab.stratum("train", next_week(lab, second, back), "--from", second.run, code=2)
 
 
 def test_weeks_may_be_skipped_and_chained_through_kills_and_backups(lab):
@@ -221,6 +239,20 @@ def test_with_both_datasets_in_a_bucket(lab, bucket):  # noqa: F811
     shutil.copytree(here, bucket / "second")
     lab.stratum("train", new.update(dataset="s3://graphs/second"), "--from", old.run)
     assert new.run.history() == reference_from(lab, new, old).history()
+
+
+@pytest.mark.parametrize("task", ["classes", "pairs"])
+def test_another_split_is_refused_through_a_bucket(lab, bucket, task):  # noqa: F811
+    if task == "classes":
+        sources = with_labels(lab, OLD), with_labels(lab, NEW, split=lambda it: SPLITS[it % 4 + 1])
+    else:
+        sources = with_pairs(lab, OLD), with_pairs(lab, NEW, split="--fold=2/5")
+    shutil.copytree(first := imported(lab, sources[0]), bucket / "first")
+    shutil.copytree(imported(lab, sources[1], "--like", first), bucket / "second")
+    lab.train(old := lab.job("s3://graphs/first", model=LEARNED))
+    shutil.rmtree(first)
+    new = successor(lab, old, 8, dataset="s3://graphs/second")
+    assert "has another split" in lab.stratum("train", new, "--from", old.run, code=2).stderr
 
 
 def test_what_the_weights_would_misread_is_refused_by_name(lab):

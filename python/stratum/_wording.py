@@ -10,7 +10,14 @@ _TABLES = {
     "cluster": "cluster",
     "plan": "pin",
 }
-_SWITCHES = ("normalize_features", "undirected", "keep_order", "redo_lost_epochs", "embeddings")
+_SWITCHES = (
+    "normalize_features",
+    "undirected",
+    "keep_order",
+    "redo_lost_epochs",
+    "embeddings",
+    "same_split",
+)
 # A job file and its files, and arrays, in the temporary folders that Python writes them to.
 _JOB_FILE = re.compile(r"\S*/\.stratum-[^/\s]*/job\.toml(?:, line \d+)?: (.*)(?:\n    .*)?")
 _TRACED = re.compile(r"\[model\] (?:graph|initial_weights) \S*/\.stratum-[^/\s]*/job\.\S*: ")

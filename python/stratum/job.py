@@ -281,6 +281,8 @@ class Job:
         gone: Sequence[str] = (),
         from_run: PathLike | None = None,
         epoch: Which = "latest",
+        old_dataset: PathLike | None = None,
+        same_split: bool = False,
         salvage: PathLike | None = None,
     ) -> Run:
         """Trains on the cluster, or resumes the run if it exists.
@@ -291,14 +293,16 @@ class Job:
         run go on that has lost most of etcd's members for good, and `gone` names machines that are
         surely not running, if it asks for that. With `from_run`, this new run begins with that
         one's weights and optimizer state at its `epoch`, which may be `"best"`. It may have another
-        rate, schedule or precision, and a dataset that was imported `like` that run's. `salvage` is
-        another name for `from_run`. The job file is left beside the run as `<run>.toml`, unless one
-        of your own is there.
+        rate, schedule or precision, and a dataset that was imported `like` that run's. Its split is
+        then compared with the old one's, which is at `old_dataset` if it has moved. If that is
+        gone, `same_split` says that nothing it trained on is held out now. `salvage` is another
+        name for `from_run`. The job file is left beside the run as `<run>.toml`, unless one of
+        your own is there.
         """
         options = flags(
             {"redo_lost_epochs": redo_lost_epochs, "new_etcd": new_etcd, "gone": list(gone)}
         )
-        options += _from_flags(from_run := from_run or salvage, epoch)
+        options += _from_flags(from_run := from_run or salvage, epoch, old_dataset, same_split)
         model, optimizer = self._learning(from_run, redo_lost_epochs)
         write = functools.partial(self._write, model, optimizer)
         with (
@@ -323,14 +327,21 @@ class Job:
         return callbacks.watched(on_epoch, self.open(), graph, learning, epochs, keeps_its_graph)
 
     def reference(
-        self, run: PathLike, *, from_run: PathLike | None = None, epoch: Which = "latest"
+        self,
+        run: PathLike,
+        *,
+        from_run: PathLike | None = None,
+        epoch: Which = "latest",
+        old_dataset: PathLike | None = None,
+        same_split: bool = False,
     ) -> Run:
         """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""
+        options = _from_flags(from_run, epoch, old_dataset, same_split)
         with drafted(self._writer(from_run), local(run, "run"), self._relative_keys()) as (
             job_file,
             _,
         ):
-            execute("reference", job_file, "--run", run, *_from_flags(from_run, epoch))
+            execute("reference", job_file, "--run", run, *options)
         return Run(Path(run).absolute(), self._dataset_location(), self.model)
 
     def open(self) -> Run:
@@ -350,12 +361,16 @@ def _tracing_in(backup: PathLike | None) -> dict[str, Any]:
     return {}
 
 
-def _from_flags(run: PathLike | None, epoch: Which) -> list[str]:
+def _from_flags(
+    run: PathLike | None, epoch: Which, old_dataset: PathLike | None, same_split: bool
+) -> list[str]:
     if epoch != "latest" and not run:
         raise BadInputError(
             "`epoch` says where `from_run` goes on; give that, or `Training(epochs=...)`"
         )
-    return flags({"from": run and located(run), "epoch": None if epoch == "latest" else str(epoch)})
+    which = {"from": run and located(run), "epoch": None if epoch == "latest" else str(epoch)}
+    split = {"old_dataset": old_dataset and located(old_dataset), "same_split": bool(same_split)}
+    return flags(which | split)
 
 
 def _plain(value: Any) -> Any:

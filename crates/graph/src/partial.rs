@@ -60,6 +60,12 @@ impl Part {
         Self::edges(meta, tile).chain([Self(Kind::Rows(Table::Vertices, meta.tile_range(tile)))])
     }
 
+    /// The vertices and the pairs of a tile, which say what is in each split.
+    pub fn splits(meta: &Meta, tile: TileId) -> impl Iterator<Item = Self> + use<> {
+        let pairs = meta.pairs.is_some().then_some(Self(Kind::Pairs(tile)));
+        Self::tile_rows(meta, Table::Vertices, tile).chain(pairs)
+    }
+
     /// A tile's edges in each stored direction.
     pub fn edges(meta: &Meta, tile: TileId) -> impl Iterator<Item = Self> + use<> {
         Direction::stored(meta).iter().map(move |&direction| Self(Kind::Edges(direction, tile)))

@@ -53,7 +53,7 @@ pub use self::parts::export_parts;
 pub use self::predict::{Question, open_dataset, predict};
 pub use self::recompute::recompute;
 pub use self::solo::train_alone;
-pub use self::train::{Recovery, train};
+pub use self::train::{OldSplit, Recovery, train};
 pub use self::unattended::collect;
 
 /// What the user should be told.

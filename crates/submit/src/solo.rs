@@ -21,13 +21,13 @@ use stratum_supply::Need;
 
 use crate::given::check_names_of_weights;
 use crate::names::Names;
-use crate::train::origin::{came_from, predecessor};
+use crate::train::origin::{Outset, came_from, predecessor};
 
 /// Trains `job` in this process, into `dir`, and returns its commit log. It starts at epoch 0, or goes on `from` a run's epoch.
 pub fn train_alone(
     job: &Job,
     dir: &Path,
-    from: Option<(&Path, Which)>,
+    from: Option<Outset>,
     mut on_saved: impl FnMut(&Record),
     on_sampled: impl Fn(SampledSteps) + Sync,
 ) -> Result<CommitLog> {
@@ -39,9 +39,9 @@ pub fn train_alone(
     if let (None, Some(Inherited { run, .. })) = (from, &inherited) {
         warn(format_args!("the job's run went on from {run}, so add --from to compare with it"));
     }
-    let predecessor = from.map(|(old, epoch)| {
+    let predecessor = from.map(|(old, epoch, split)| {
         let shared = shared_epoch(old, inherited).filter(|_| !matches!(epoch, Which::Number(_)));
-        predecessor(old, shared.map_or(epoch, Which::Number), &subject, &dataset)
+        predecessor((old, shared.map_or(epoch, Which::Number), split), &subject, &dataset)
     });
     let predecessor = predecessor.transpose()?;
     if from.is_none() {

@@ -35,6 +35,7 @@ use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{Cause, CommitLog, Epoch, Phase, Stall, Time};
 use stratum_wire::Credentials;
 
+pub use self::old_split::OldSplit;
 use self::origin::{check_began_from, check_folder, inherit, predecessor};
 use crate::backup::{self, Backups};
 use crate::checks::Checks;
@@ -66,6 +67,8 @@ pub struct Recovery {
     pub from: Option<PathBuf>,
     /// The last of them.
     pub from_epoch: Which,
+    /// Where that run's split is.
+    pub old_split: OldSplit,
 }
 
 /// Trains `job` to its end, and returns its commit log.
@@ -128,7 +131,9 @@ fn train_under(
     if let Some(old) = recovery.from.take_if(|_| !is_new || folder.path(KEPT).exists()) {
         check_began_from((&old, recovery.from_epoch), &folder, &subject)?;
     } else if let Some(old) = recovery.from.as_ref().filter(|_| !may_attach) {
-        subject.inherited = Some(predecessor(old, recovery.from_epoch, &subject, &dataset)?.inherited());
+        subject.inherited = Some(
+            predecessor((old, recovery.from_epoch, &recovery.old_split), &subject, &dataset)?.inherited(),
+        );
     }
     if sbatch::is_needed(&job.cluster) {
         if restored.is_some() || recovery.from.is_some() {
@@ -136,7 +141,8 @@ fn train_under(
         }
         establish(&folder, &mut subject, restored, &recovery, user)?;
         if let Some(old) = &recovery.from {
-            let (heir, news) = inherit((old, recovery.from_epoch), &folder, &subject, &dataset)?;
+            let (heir, news) =
+                inherit((old, recovery.from_epoch, &recovery.old_split), &folder, &subject, &dataset)?;
             subject = heir;
             user.note(news);
         }
@@ -318,9 +324,9 @@ impl Run<'_> {
         if let (Some(old), Some(_)) = (recovery.from.clone(), self.session.folder.filling()?) {
             let (folder, subject, dataset) =
                 (self.session.folder.clone(), assignment.subject.clone(), self.dataset.clone());
-            let epoch = recovery.from_epoch;
+            let (epoch, split) = (recovery.from_epoch, recovery.old_split.clone());
             let (heir, news) = self.session.meanwhile(move || {
-                inherit((&old, epoch), &folder, &subject, &dataset)
+                inherit((&old, epoch, &split), &folder, &subject, &dataset)
                     .and_then(|it| folder.identify(None, None).map(|_| it))
             })?;
             self.session.user.note(news);
@@ -377,10 +383,11 @@ impl Run<'_> {
         let (folder, dataset, from, epoch) =
             (self.session.folder.clone(), self.dataset.clone(), recovery.from.clone(), recovery.from_epoch);
         let (mut ours, theirs) = (subject.clone(), theirs.map(|it| it.subject.clone()));
+        let split = recovery.old_split.clone();
         self.has_claimed = theirs.is_none();
         *subject = self.session.meanwhile(move || {
             let Some(theirs) = theirs else {
-                from.map(|old| predecessor(&old, epoch, &ours, &dataset)).transpose()?;
+                from.map(|old| predecessor((&old, epoch, &split), &ours, &dataset)).transpose()?;
                 return backup::claim(&folder, &ours.job).map(|()| ours);
             };
             ours.carry_on(&theirs);

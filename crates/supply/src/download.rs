@@ -78,7 +78,7 @@ impl Origin for CopyFirst<'_> {
 pub(crate) fn open(bucket: &Bucket, need: Need, go_on: &dyn Fn() -> Result<()>) -> Result<Dataset> {
     let copy = guarded_copy(&Entry::of(bucket)?, bucket)?;
     let (meta, folder) = (copy.dataset().meta(), copy.dataset().folder());
-    let is_whole = !matches!(need, Need::Tiles(..));
+    let is_whole = !matches!(need, Need::Tiles(..) | Need::Splits);
     let dataset = if is_whole { with_names(bucket, folder)? } else { Dataset::open(folder)? };
 
     let mut wanted: Vec<Part> = Part::ranking(meta, meta.vertices).filter(|_| need.has_edges(meta)).collect();
@@ -88,6 +88,7 @@ pub(crate) fn open(bucket: &Bucket, need: Need, go_on: &dyn Fn() -> Result<()>) 
                 wanted.extend(Part::structure(meta, tile).filter(|_| need.has_edges(meta)))
             }
             Need::Everything => wanted.extend(Part::tile(meta, tile)),
+            Need::Splits => wanted.extend(Part::splits(meta, tile)),
             Need::Tiles(tiles, most_bytes) => {
                 if tiles.contains(&tile) && dataset.tile_edge_bytes(tile) <= most_bytes {
                     wanted.extend(Part::tile(meta, tile));

@@ -51,6 +51,8 @@ pub enum Need<'a> {
     Everything,
     /// Only those of these tiles whose edges take at most so many bytes, and no names.
     Tiles(&'a [TileId], u64),
+    /// Only the vertices and the pairs.
+    Splits,
 }
 
 impl Need<'_> {
@@ -59,7 +61,7 @@ impl Need<'_> {
         match self {
             Self::Structure | Self::Everything => true,
             Self::StructureBelow(edges) => meta.edges < edges || meta.summary.is_none(),
-            Self::Tiles(..) => false,
+            Self::Tiles(..) | Self::Splits => false,
         }
     }
 }

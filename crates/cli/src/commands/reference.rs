@@ -6,6 +6,7 @@ use anyhow::Result;
 use stratum_archive::Which;
 use stratum_job::Job;
 
+use super::train::SplitArgs;
 use crate::arguments::folder;
 use crate::progress::Progress;
 
@@ -23,13 +24,16 @@ pub struct Args {
     /// Which of that run's epochs to go on from [default: the latest]
     #[arg(long, requires = "from", value_name = "N|best")]
     epoch: Option<Which>,
+    #[command(flatten)]
+    split: SplitArgs,
 }
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     let progress = Progress::new(&job.training)?;
-    let from = args.from.as_deref().map(|old| (old, args.epoch.unwrap_or_default()));
+    let split = args.split.into();
+    let from = args.from.as_deref().map(|old| (old, args.epoch.unwrap_or_default(), &split));
     let commit_log = stratum_submit::train_alone(
         &job,
         &args.run,

@@ -8,7 +8,7 @@ use stratum_archive::Which;
 use stratum_cluster::run_folder::{ROSTER, RunFolder};
 use stratum_job::{Job, Launcher};
 use stratum_report::tensorboard;
-use stratum_submit::Recovery;
+use stratum_submit::{OldSplit, Recovery};
 
 use crate::progress::Progress;
 
@@ -42,6 +42,25 @@ pub struct Args {
     /// Which of that run's epochs to go on from [default: the latest]
     #[arg(long, requires = "from", value_name = "N|best")]
     epoch: Option<Which>,
+    #[command(flatten)]
+    split: SplitArgs,
+}
+
+/// How `--from` knows that another dataset holds out nothing that the old run has learned.
+#[derive(clap::Args)]
+pub struct SplitArgs {
+    /// Where that run's dataset is now, if it has moved and the job has another. The two splits are compared.
+    #[arg(long, requires = "from", value_name = "DATASET")]
+    old_dataset: Option<String>,
+    /// That run's dataset is gone, and you are sure that nothing it trained on is held out in the job's.
+    #[arg(long, requires = "from", conflicts_with = "old_dataset")]
+    same_split: bool,
+}
+
+impl From<SplitArgs> for OldSplit {
+    fn from(SplitArgs { old_dataset, same_split }: SplitArgs) -> Self {
+        old_dataset.map_or(if same_split { Self::Same } else { Self::InPlace }, Self::Moved)
+    }
 }
 
 /// Runs the command.
@@ -49,9 +68,9 @@ pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     warn_of_unused(&job);
     let progress = Progress::new(&job.training)?;
-    let Args { redo_lost_epochs: redo_lost, redo_up_to, new_etcd, gone, from, epoch, .. } = args;
-    let recovery =
-        Recovery { redo_lost, redo_up_to, new_etcd, gone, from, from_epoch: epoch.unwrap_or_default() };
+    let Args { redo_lost_epochs: redo_lost, redo_up_to, new_etcd, gone, from, epoch, split, .. } = args;
+    let (from_epoch, old_split) = (epoch.unwrap_or_default(), split.into());
+    let recovery = Recovery { redo_lost, redo_up_to, new_etcd, gone, from, from_epoch, old_split };
     let train = || {
         progress.show(|user| {
             stratum_submit::train(&job, recovery, user).map_err(|error| {

@@ -10,7 +10,7 @@ use stratum_graph::{Dataset, IDS_FILE, Kept, LIKE_FILE, NODE_TYPES_FILE};
 use stratum_model::Op;
 use stratum_model::shard::{Growth, Numbered, Origin};
 
-use super::old_split;
+use super::old_split::{self, OldSplit};
 use crate::given::misfit;
 
 /// The run in the folder `path`.
@@ -18,6 +18,7 @@ pub(super) struct OldRun<'a> {
     pub path: &'a Path,
     pub subject: &'a Subject,
     pub origin: Origin,
+    pub split: &'a OldSplit,
 }
 
 impl OldRun<'_> {
@@ -58,7 +59,7 @@ impl OldRun<'_> {
         let mut changes = new.changes_on_another_dataset(old);
         changes.extend(growth.as_ref().err().filter(|_| changes.is_empty()).cloned());
         Subject::refuse_to_go_on(self.path, &changes)?;
-        old_split::check(self.path, old, dataset, &kept).map(|()| growth.ok())
+        old_split::check(self, new, &kept).map(|()| growth.ok())
     }
 
     /// With the command that makes a dataset like the run's.

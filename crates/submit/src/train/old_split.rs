@@ -3,12 +3,16 @@
 //! The splits themselves are compared, so it does not matter whether import or the user drew them.
 
 use std::collections::{HashMap, HashSet};
-use std::path::Path;
 
 use anyhow::{Result, ensure};
-use stratum_base::{TileId, bad_input, warn};
+use stratum_base::{BadInput, TileId, bad_input};
 use stratum_cluster::assignment::Subject;
+use stratum_cluster::run_folder::RunFolder;
 use stratum_graph::{Dataset, Kept, Vertex};
+use stratum_supply::Need;
+
+use super::old_run::OldRun;
+use crate::places::may_open_dataset;
 
 /// At most so many are looked up, of validation and of test each.
 const SAMPLE: u64 = 1 << 15;
@@ -19,17 +23,49 @@ const HELD_OUT: [(u8, &str); 2] = [(Vertex::VAL, "validation"), (Vertex::TEST, "
 /// The rows of a pair's head and tail, and its type. A vertex is both ends.
 type Example = ([u32; 2], usize);
 
-/// Refuses the `new` dataset if it holds out what the `old` run in the folder `run` was trained on.
-pub(super) fn check(run: &Path, old: &Subject, new: &Dataset, kept: &Kept) -> Result<()> {
-    let (run, location) = (run.display(), &old.job.dataset);
-    let what = if new.meta().pairs.is_some() { "pairs" } else { "vertices" };
-    let Ok(shares) = learned_shares(old, new, kept) else {
-        warn(format_args!(
-            "the split cannot be compared with that of {run}, which takes both datasets whole in folders, and the old one \
-             still at {location}. If the split has changed, the scores will be too high"
-        ));
-        return Ok(());
+/// Where the split that the old run was trained on is to be found.
+#[derive(Clone, Debug, Default)]
+pub enum OldSplit {
+    /// In its dataset, where the run has left that.
+    #[default]
+    InPlace,
+    /// In its dataset, which is now at this location.
+    Moved(String),
+    /// Nowhere, and the user vouches for the new one.
+    Same,
+}
+
+/// Refuses the `new` job unless its dataset is known to hold out nothing that the `old` run was trained on.
+pub(super) fn check(
+    OldRun { path, subject: old, split, .. }: &OldRun,
+    new: &Subject,
+    kept: &Kept,
+) -> Result<()> {
+    let location = match split {
+        _ if new.dataset.val + new.dataset.test == 0 => return Ok(()),
+        OldSplit::Same => return Ok(()),
+        OldSplit::InPlace => &old.job.dataset,
+        OldSplit::Moved(location) => location,
     };
+    let (run, what) = (path.display(), if new.dataset.pairs.is_some() { "pairs" } else { "vertices" });
+    let open_old = || {
+        let is_named =
+            matches!(split, OldSplit::Moved(_)) || may_open_dataset(&old.job, &RunFolder(path.into()));
+        ensure!(is_named, "you have trained on no dataset at {location}");
+        let found = stratum_supply::meta(location)?;
+        ensure!(found.fingerprint == old.dataset.fingerprint, "{location} holds another dataset");
+        stratum_supply::open(location, Need::Splits)
+    };
+    let old_dataset = open_old().map_err(|why| {
+        BadInput(format!(
+            "the job cannot go on from {run} without that run's dataset, which tells whether it has learned the {what} that \
+             are held out now ({why:#}). Name its folder or bucket with --old-dataset. If it is gone, and you are sure that \
+             nothing it trained on is held out now, as with the same --fold or --draw-split and --split-seed, pass --same-split"
+        ))
+    })?;
+    let new_dataset = stratum_supply::open(&new.job.dataset, Need::Splits)?;
+    ensure!(*new_dataset.meta() == new.dataset, "{} has just been replaced; try again", new.job.dataset);
+    let shares = learned_shares(&old_dataset, &new_dataset, kept)?;
     if let Some((share, (_, name))) = shares.into_iter().zip(HELD_OUT).find(|it| it.0 > HARMLESS_SHARE) {
         bad_input!(
             "the job cannot go on from {run}: the dataset has another split. That run was trained on {:.0}% of its {name} \
@@ -42,14 +78,8 @@ pub(super) fn check(run: &Path, old: &Subject, new: &Dataset, kept: &Kept) -> Re
 }
 
 /// For each of [`HELD_OUT`], the share of it that only the old dataset trains on.
-fn learned_shares(subject: &Subject, new: &Dataset, kept: &Kept) -> Result<[f64; 2]> {
+fn learned_shares(old: &Dataset, new: &Dataset, kept: &Kept) -> Result<[f64; 2]> {
     let (counts, mut seen) = ([new.meta().val, new.meta().test], [0; 2]);
-    if counts == [0; 2] {
-        return Ok([0.0; 2]);
-    }
-    let old = Dataset::open(subject.job.dataset.as_ref())?;
-    ensure!(old.meta().fingerprint == subject.dataset.fingerprint, "another dataset has taken its place");
-
     let mut samples = [Vec::new(), Vec::new()];
     each_example(new, |example, split| {
         for at in (0..2).filter(|&at| split & HELD_OUT[at].0 != 0) {
@@ -60,9 +90,9 @@ fn learned_shares(subject: &Subject, new: &Dataset, kept: &Kept) -> Result<[f64;
         }
     })?;
     let sampled = samples.concat();
-    let old_rows = old_rows(&old, new, kept, sampled.iter().flat_map(|it| it.0).collect())?;
+    let old_rows = old_rows(old, new, kept, sampled.iter().flat_map(|it| it.0).collect())?;
     let in_old = |([head, tail], kind): &Example| Some(([*old_rows.get(head)?, *old_rows.get(tail)?], *kind));
-    let learned = trained_among(&old, sampled.iter().filter_map(in_old).collect())?;
+    let learned = trained_among(old, sampled.iter().filter_map(in_old).collect())?;
     // What the user's own split has on both sides is no change, and import has warned of it.
     let on_both_sides = trained_among(new, sampled.into_iter().collect())?;
     let is_leak =

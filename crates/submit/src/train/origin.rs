@@ -19,8 +19,12 @@ use stratum_protocol::store::Disk;
 use stratum_wire::Credentials;
 
 use super::old_run::OldRun;
+use super::old_split::OldSplit;
 use crate::backup::check_names_of;
 use crate::names::record_names;
+
+/// The run to go on from, its epoch, and where its split is.
+pub type Outset<'a> = (&'a Path, Which, &'a OldSplit);
 
 /// Fails unless the folder is free, or the run in it is this job's.
 pub fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
@@ -61,10 +65,10 @@ pub fn is_copy(folder: &RunFolder, earlier: &Job) -> bool {
 }
 
 /// The `old` run, unless `subject` cannot go on from that `epoch` with this `dataset`.
-pub fn predecessor(old: &Path, epoch: Which, subject: &Subject, dataset: &Dataset) -> Result<Predecessor> {
+pub fn predecessor((old, epoch, split): Outset, subject: &Subject, dataset: &Dataset) -> Result<Predecessor> {
     let mut predecessor = Predecessor::open(old, epoch, subject)?;
     if let Some(theirs) = predecessor.old() {
-        match (OldRun { path: old, subject: theirs, origin: predecessor.origin() })
+        match (OldRun { path: old, subject: theirs, origin: predecessor.origin(), split })
             .growth(subject, dataset)?
         {
             None => subject.check_goes_on_from(theirs, old)?,
@@ -79,12 +83,12 @@ pub fn predecessor(old: &Path, epoch: Which, subject: &Subject, dataset: &Datase
 
 /// Gives the locked `folder` the epochs of the `old` run, all at once. Returns its subject with them, and what to tell.
 pub fn inherit(
-    (old, epoch): (&Path, Which),
+    outset @ (old, ..): Outset,
     folder: &RunFolder,
     subject: &Subject,
     dataset: &Dataset,
 ) -> Result<(Subject, String)> {
-    let mut predecessor = predecessor(old, epoch, subject, dataset)?;
+    let mut predecessor = predecessor(outset, subject, dataset)?;
     let id = subject.id.as_ref().context("the run has no id")?;
     folder.write_durably(JOB, &subject.job)?;
     let (draft, home) = (format!(".weights-{}", id.run), store_at(&folder.0).0);

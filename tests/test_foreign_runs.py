@@ -291,3 +291,20 @@ def test_holders_of_the_latest_epoch_are_missed_though_they_were_once_named_as_g
     spare = lab.spawn(*spare.args, "--port", job.run.address_of("agent", "c").rpartition(":")[2])
     spare.wait_for("its port", lambda: "listens at" in spare.log.read_text())
     assert "a and b cannot be reached" in lab.stratum("status", job.run, code=1).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a warning says so")
+def test_a_stall_says_that_a_silent_machine_may_run_another_version(lab):
+    underway = Underway(lab, job := job_by_hand(lab))
+    _, older = join(lab, job, underway.train, "ab")
+    underway.save_more(1)
+    end(older)
+    program = copy_of_the_build(lab) / "stratum"
+    content, count = re.subn(rb"stratum/\d", b"stratum/0", program.read_bytes())
+    assert count, "it has no name of its protocol to change"
+    program.write_bytes(content)
+    lab.spawn(program, *older.args[1:])
+    underway.wait_for("the warning", lambda: "another version" in underway.train.log.read_text())
+    stalls = underway.wait_for("the stall", lambda: job.run.events("stalled"))
+    if "version" not in stalls[-1]["reason"]:
+        pytest.fail(stalls[-1]["reason"])

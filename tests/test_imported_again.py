@@ -10,6 +10,7 @@ from torch_geometric.transforms import ToUndirected
 
 import stratum
 from harness import Lab, grid, held_port
+from oracle.test_weights_by_name import as_the_release_wrote_it
 from sites import MANUAL
 from table_files import import_with_ids
 from test_foreign_runs import forge_assignment
@@ -87,3 +88,24 @@ def test_a_new_folder_does_not_attach_under_other_ids(lab: Lab, release: str) ->
             assert "has another ids.txt" in lab.stratum("train", job, code=2).stderr
         import_with_ids(lab, "P")
         assert lab.train(job).history() == history
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it takes the run for new")
+def test_a_new_folder_attaches_to_a_run_that_began_from_an_export_without_names(lab: Lab) -> None:
+    import_with_ids(lab, "P")
+    model, weights = {"embeddings": "learned"}, lab.fresh("weights")
+    lab.stratum("export", first := lab.reference(lab.job("data", model=model)), weights)
+    with held_port() as address:
+        job = lab.job("data", model=model | {"initial_weights": str(weights)}, **grid(2, 1))
+        train = lab.start("train", job.update(cluster=MANUAL | {"listen": address}))
+        join(lab, job, train, "ab")
+        train.finish()
+        shutil.rmtree(first)
+        as_the_release_wrote_it(weights)
+        keys = (job.run.folder / "credentials").rename(lab.fresh("keys"))
+        shutil.rmtree(job.run)
+        shutil.copytree(keys, job.run.folder / "credentials")
+        said = (train := lab.start("train", job)).finish(code=None)
+    if "set `weights_by_position`" in said:
+        pytest.fail(said)
+    assert train.returncode == 0

@@ -140,3 +140,20 @@ def test_a_kind_that_a_subgraph_lacks_keeps_its_running_statistics(tmp_path):
     assert 0 in counts and 1 not in counts and len(counts) > 1
     np.testing.assert_allclose(weights["norm.running_mean"], mean, atol=1e-5)
     np.testing.assert_allclose(weights["norm.running_var"], variance, atol=1e-5)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one row passes for measured")
+def test_so_does_a_kind_of_which_it_has_one_vertex(tmp_path):
+    """A variance of exactly 0 counts as none. That of these features is only nearly 0."""
+    data, every = HeteroData(), torch.arange(1500)
+    data["rare"].x = torch.tensor([[5.409828186035156, 3.5245001316070557], [0, 0]])
+    data["usual"].x = torch.ones(1500, 2)
+    data["usual"].y, data["usual"].train_mask = every % 2, every >= 0
+    data["rare", "to", "usual"].edge_index = torch.stack([every * 0, every])
+    dataset = stratum.Dataset.from_pyg(data, tmp_path / "dataset")
+    assert 1 in {int((it.node_type == 0).sum()) for it in dataset.subgraphs(30, rows=256)}
+    training = stratum.Training(epochs=1, sampled_steps=30, sampled_rows=256)
+    job = stratum.Job(dataset, tmp_path / "run", NormedByKind(), training=training)
+    # It begins at 1, and both vertices together have more.
+    if (variance := job.reference(job.run).weights(epoch=0)["norm.running_var"]).min() < 1:
+        pytest.fail(f"the running variance has fallen to {variance}")

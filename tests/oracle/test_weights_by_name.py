@@ -16,6 +16,7 @@ from torch_geometric.data import HeteroData
 
 import stratum
 from stratum import BadInputError
+from test_seals import relist, strip
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
@@ -370,6 +371,17 @@ def test_several_columns_of_labels_keep_their_order(lab):
         trained(lab, swapped, model)
     with pytest.warns(stratum.StratumWarning, match="other columns of labels"):
         run.predict(new_graph=swapped)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it did not name them")
+def test_so_do_those_of_a_dataset_of_the_release(lab):
+    strip(old := diagnosed(lab, ["flu", "gout"]).path)
+    relist(old, lambda it: it["sha256"].pop("label_columns.txt"))
+    (old / "label_columns.txt").unlink()
+    run = trained(lab, stratum.Dataset(old), model := stratum.GCN(1, 8))
+    model = replace(model, initial_weights=exported(lab, run))
+    with pytest.raises(BadInputError, match=r"its classes \(head.weight, head.bias\)"):
+        trained(lab, diagnosed(lab, ["gout", "flu"]), model)
 
 
 def test_a_module_that_reads_labels_refuses_a_new_graph_with_their_columns_swapped(lab):

@@ -60,8 +60,31 @@ So the feature was built before the check, and not after. These are validation s
 
 A step of GCNII 32 x 128 takes about 0.22 core-seconds with SOAP, and the profile is nearly all kernels. The process peaked at 287 MB, where the plan said 400 MB.
 
+## Flipped bits
+
+At first only the weights and the optimizer's state were guarded, so a flip in an activation, a gradient or a subgraph silently gave another epoch 0.
+Now two trainers draw and take every step, and share only the job, the model and the dataset's files. After each step their losses and the digests of their states are compared,
+and every thread computes the known bits, since a processor that always slips would do so in both. The result is read back from its file and held to the digest that both had.
+
+| 40 steps of GCNII 32 x 128 with SOAP, on 20,000 vertices; one run each, on a busy Xeon | once | twice |
+|---|---|---|
+| core-seconds, less those of the same job without steps | 10.4 | 19.7 |
+| planned memory, MB | 317 | 634 |
+| the hash of epoch 1 | `7ab7e1fd` | `7ab7e1fd` |
+
+All the times above this section are from before that.
+
+| option | outcome |
+|---|---|
+| **Two trainers, side by side in one pool of threads** | Chosen. It is 50 lines, and covers the sampler and every operation, present or future. One trainer's threads fill the other's waits. |
+| Checksums on the reference's matrices, as nodes have | Not built. It would cost perhaps a fifth, but every operation with buffers of its own needs its own guard, which took the nodes several rounds of bugs. And the reference must stay plain, to check the nodes. |
+| Each step twice in turn, from one state | Not built. It saves the memory, but the subgraph and the step need guards of their own, and it always takes twice as long. |
+| Redoing only the step that differed | Not built. The flip may lie in what outlives a step, and flips are rare, so the steps begin again. |
+
+An error of only one trainer counts as a flip, since a flipped exponent often shows as a loss that is not finite.
+`test_a_bit_that_flips_in_a_steps_activations_costs_only_time` flips bits in a live `stratum train`. The build before it ran on with no word.
+
 ## What is left
 
 - A step has about 36 tiles of 64 rows, and threads meet after each of some hundreds of operations. So many cores probably need a larger `sampled_rows`. More than ten were not timed.
 - Neighbourhoods touch nearly every tile of a large graph. At 400M vertices that is about 200 GB of edges read for 500 steps of 32,768 rows, by arithmetic, and a bucket is nearly all copied. Nothing of that size was run.
-- Only the optimizer's state is guarded against flipped bits during the steps, as in the reference. A flip elsewhere gives another epoch 0 than `stratum reference` does, and the exact epochs are right from there.

@@ -1,13 +1,20 @@
 """Sampled steps make epoch 0, with the same bits wherever they are taken, and only once."""
 
+import contextlib
 import json
+import os
+import random
 import shutil
 import signal
+from collections.abc import Iterator
 
 import numpy as np
+import psutil
 import pytest
 
 import graphs
+from audit.flips.targets import Memory
+from audit.strike import frozen
 from harness import grid, kill_with_descendants
 from sites import MANUAL
 from test_supply import bucket  # noqa: F401
@@ -79,6 +86,47 @@ def test_a_crash_during_the_steps_costs_only_time(lab, blow):
         assert "interrupted during the sampled steps" in train.finish(code=1)
     assert not list(job.run.folder.glob("sampled-*"))
     assert lab.train(job).history() == lab.reference(job).history()
+
+
+@contextlib.contextmanager
+def memory_of(command) -> Iterator[Memory]:
+    """The command is frozen meanwhile."""
+    with frozen([psutil.Process(command.pid)]):
+        # A parent is told once the last thread has stopped.
+        os.waitid(os.P_PID, command.pid, os.WSTOPPED)
+        yield Memory(command.pid)
+
+
+def flip_activations(train, run) -> None:
+    """Waits for more steps, and flips a bit in a hundred numbers that they changed."""
+    with memory_of(train) as before:
+        told = len(losses(run))
+    train.wait_for("more steps", lambda: len(losses(run)) > told + 1 or "again" in output(train))
+    if "again" in output(train):
+        return
+    with memory_of(train) as memory:
+        exponents = memory.pages >> 23 & 0xFF
+        is_number = (exponents > 70) & (exponents < 140)
+        # No weight or moment of this model fills a page.
+        is_of_rows = (is_number | (memory.pages << 1 == 0)).all(axis=1, keepdims=True)
+        marks, chance = is_number & is_of_rows & memory.changed_since(before), random.Random(told)
+        for _ in range(100):
+            memory.choose(marks, chance).flip(12)
+
+
+def output(command) -> str:
+    return command.log.read_text()
+
+
+def test_a_bit_that_flips_in_a_steps_activations_costs_only_time(lab):
+    training = {"sampled_steps": 500, "epochs": 1}
+    job = lab.job(lab.dataset(graphs.directed(4000, 24_000)), training=training)
+    train = lab.start("train", job)
+    train.wait_for("a sampled step", lambda: losses(job.run))
+    while "again" not in output(train):
+        flip_activations(train, job.run)
+    assert "came out differently the second time, so this host's memory" in train.finish()
+    assert job.run.history() == lab.reference(job).history()
 
 
 def test_real_machines_get_their_result(lab):

@@ -168,6 +168,8 @@ impl Progress {
     /// Shows how far the sampled steps have got.
     pub fn sampled(&self, SampledSteps { step, steps, loss }: SampledSteps) {
         let recent = &mut *lock(&self.recent);
+        // After a flipped bit they begin again.
+        recent.first_sampled.take_if(|(first, _)| step <= *first);
         let (first, began) = *recent.first_sampled.get_or_insert((step, Instant::now()));
         let left = began.elapsed().as_secs_f64() * (steps - step) as f64 / (step - first) as f64;
         let left =

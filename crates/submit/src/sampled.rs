@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
 
 use anyhow::{Context, Result, ensure};
-use stratum_base::{ByteSize, Refused, TileId, bad_input};
+use stratum_base::{ByteSize, Corrupt, Refused, TileId, bad_input, warn};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk;
 use stratum_cluster::events::{Event, SampledSteps};
@@ -21,6 +21,9 @@ use crate::session::Session;
 
 /// The loss is told about so many times, as the mean of the steps since the last.
 const REPORTS: u64 = 50;
+
+/// A host that flips a bit in so many attempts in a row is faulty.
+const ATTEMPTS: u32 = 3;
 
 /// The memory that a job's sampled steps need on this host, if it has any. It refuses them if they do not fit.
 /// Without the `dataset`, its tiles are taken to be small.
@@ -57,14 +60,31 @@ pub(crate) fn take(
     plan_memory(job, model, dataset.meta(), Some(dataset))?;
     let steps = job.training.sampled_steps;
     // The two kinds of subgraph have other losses, so a mean is over as many of each.
-    let (every, mut losses) = ((steps / REPORTS).clamp(2, 100).next_multiple_of(2), Vec::new());
-    sampled::take(Source { dataset, fetch, labelled: Vertex::TRAIN }, model, job, |step, loss| {
-        losses.push(loss);
-        if step.is_multiple_of(every) || step == steps {
-            tell(SampledSteps { step, steps, loss: losses.iter().sum::<f64>() / losses.len() as f64 });
-            losses.clear();
+    let every = (steps / REPORTS).clamp(2, 100).next_multiple_of(2);
+    let mut attempt = || {
+        let mut losses = Vec::new();
+        sampled::take(Source { dataset, fetch, labelled: Vertex::TRAIN }, model, job, |step, loss| {
+            losses.push(loss);
+            if step.is_multiple_of(every) || step == steps {
+                tell(SampledSteps { step, steps, loss: losses.iter().sum::<f64>() / losses.len() as f64 });
+                losses.clear();
+            }
+            go_on()
+        })
+    };
+    for _ in 1..ATTEMPTS {
+        match attempt() {
+            Err(error) if error.is::<Corrupt>() => warn(format_args!(
+                "{error}, so this host's memory or processor made an error; the sampled steps begin again"
+            )),
+            outcome => return outcome,
         }
-        go_on()
+    }
+    attempt().map_err(|error| match error.is::<Corrupt>() {
+        true => error.context(format!(
+            "this host's memory or processor spoilt the sampled steps {ATTEMPTS} times; run the command on another"
+        )),
+        false => error,
     })
 }
 
@@ -88,7 +108,9 @@ pub(crate) fn shard_in(
     }
     let state = take((job, model), (source.dataset(), &|parts| source.fetch(parts, go_on)), go_on, tell)?;
     crate::initial::check_unchanged(subject)?;
-    disk::replace_durably(&path, |draft| shard::write(draft, model, &state, true).map(drop))
+    // Reading it back holds the file to the digest that both replicas agreed on.
+    let write = |draft: &Path| shard::write(draft, model, &state, true).and_then(|_| shard::digest(draft));
+    disk::replace_durably(&path, |draft| write(draft).map(drop))
         .with_context(|| format!("cannot write the result of the sampled steps in {}", folder.display()))?;
     Ok(path)
 }

@@ -5,17 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
-use stratum_base::{Diverged, bad_input};
+use anyhow::{Result, ensure};
+use stratum_base::{Corrupt, Diverged, bad_input};
 use stratum_graph::Meta;
 use stratum_graph::sampler::{Sampler, Source, Subgraph};
 use stratum_job::{Job, OptimizerKind, OptimizerSpec, ParamGroup, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
+use stratum_kernels::computes_known_bits;
 use stratum_kernels::neighbours::{NARROW_TERMS, Scale, Sources, add_to_wide};
 
 use super::{Reference, last_uses};
 use crate::graph::Role;
 use crate::ops::{Edges, Loops};
+use crate::twice::differed;
 use crate::{Model, Optimizer, State, Tape, Weights, shard};
 
 /// The learning rate rises over so many steps, and falls to zero over this last share of them.
@@ -45,32 +47,77 @@ pub fn check(model: &Model, training: &TrainingSpec, meta: &Meta) -> Result<()> 
 }
 
 /// Takes the job's sampled steps on all cores, and returns the state of epoch 0. After each, `go_on` is told how many
-/// are done, and the loss on the last one's subgraph.
+/// are done, and the loss on the last one's subgraph. It fails with [`Corrupt`] if a bit has flipped.
 pub fn take(
     source: Source,
     model: &Model,
     job: &Job,
     mut go_on: impl FnMut(u64, f64) -> Result<()> + Send,
 ) -> Result<State> {
-    let (steps, rows, own) = (job.training.sampled_steps, job.training.sampled_rows(), for_steps(job));
+    let (steps, rows) = (job.training.sampled_steps, job.training.sampled_rows());
+    let at_once = Sampler::steps_at_once(source.dataset.meta(), rows);
     // A thread of the pool hands work to the others far sooner than one outside it.
     rayon::scope(|_| {
-        let (sampler, at_once) = (
-            Sampler::new(source, job.training.seed, rows)?,
-            Sampler::steps_at_once(source.dataset.meta(), rows),
-        );
-        let mut reference = Reference::without_vertices(source.dataset, model, &own)?;
+        let (mut one, mut other) = (Replica::new(source, model, job)?, Replica::new(source, model, job)?);
         for first in (0..steps).step_by(at_once as usize) {
-            for (step, subgraph) in (first..).zip(sampler.draw(first..steps.min(first + at_once))?) {
-                reference.optimizer = Optimizer::new(&paced(&own.optimizer, step, steps), model, 1)?;
-                let loss = reference.train_on(subgraph, rows).map_err(|error| in_step(error, step + 1))?;
+            // These take turns, so that what is fetched is fetched once.
+            let group = first..steps.min(first + at_once);
+            let subgraphs = one.sampler.draw(group.clone())?.into_iter().zip(other.sampler.draw(group)?);
+            for (step, (ours, theirs)) in (first..).zip(subgraphs) {
+                let outcomes = rayon::join(|| one.step(step, ours), || other.step(step, theirs));
+                let what = format!("sampled step {}", step + 1);
+                let (loss, _) = agreed(&what, outcomes, |&(loss, digest)| (loss.to_bits(), digest))?;
+                // A processor that always slips would do so in both.
+                let is_sound = rayon::broadcast(|_| computes_known_bits()).into_iter().all(|it| it);
+                ensure!(is_sound, Corrupt("this processor does not compute the known bits".into()));
                 go_on(step + 1, loss)?;
             }
         }
-        let weights = reference.state.weights(steps)?.clone();
-        drop(reference);
-        Ok(shard::initial_state(model, job)?.starting_from(model, &weights))
+        agreed("the result of the sampled steps", (one.finish(), other.finish()), State::digest)
     })
+}
+
+/// One of the two trainers that take every step side by side. They share nothing that either of them makes, so they
+/// differ only if a bit has flipped. See journal/sampled-steps.md.
+struct Replica<'a> {
+    job: &'a Job,
+    optimizer: OptimizerSpec,
+    sampler: Sampler<'a>,
+    reference: Reference<'a>,
+}
+
+impl<'a> Replica<'a> {
+    fn new(source: Source<'a>, model: &'a Model, job: &'a Job) -> Result<Self> {
+        let (own, training) = (for_steps(job), &job.training);
+        let sampler = Sampler::new(source, training.seed, training.sampled_rows())?;
+        let reference = Reference::without_vertices(source.dataset, model, &own)?;
+        Ok(Self { job, optimizer: own.optimizer, sampler, reference })
+    }
+
+    /// Returns the loss, and the digest of the state that the step leaves.
+    fn step(&mut self, step: u64, subgraph: Subgraph) -> Result<(f64, u64)> {
+        let Self { job: Job { training, .. }, optimizer, reference, .. } = self;
+        reference.optimizer =
+            Optimizer::new(&paced(optimizer, step, training.sampled_steps), reference.model, 1)?;
+        let loss = reference.train_on(subgraph, training.sampled_rows());
+        Ok((loss.map_err(|error| in_step(error, step + 1))?, reference.state.digest()))
+    }
+
+    fn finish(self) -> Result<State> {
+        let (model, state) = (self.reference.model, &self.reference.state);
+        let weights = state.weights(state.version())?.clone();
+        drop(self.reference);
+        Ok(shard::initial_state(model, self.job)?.starting_from(model, &weights))
+    }
+}
+
+/// What both replicas made of something. An error of only one is a flipped bit too, even if it says that the loss diverged.
+fn agreed<T, K: PartialEq>(what: &str, outcomes: (Result<T>, Result<T>), key: impl Fn(&T) -> K) -> Result<T> {
+    match outcomes {
+        (Ok(one), Ok(other)) if key(&one) == key(&other) => Ok(one),
+        (Err(one), Err(other)) if one.to_string() == other.to_string() => Err(one),
+        _ => Err(differed(what).into()),
+    }
 }
 
 /// The most memory that [`take`] needs on so many `threads`, if no tile's edges take more than `tile_bytes`.
@@ -103,7 +150,8 @@ pub fn memory_bytes(model: &Model, job: &Job, meta: &Meta, tile_bytes: u64, thre
     let of_thread = 3 * summed(entries().max().unwrap_or(0)) + buffers + 8 * (most_rows * on_edges) as u64;
 
     let sampler = Sampler::memory_bytes(meta, rows, steps, tile_bytes);
-    sampler + matrices + 4 * state_words + entries().map(summed).sum::<u64>() + threads * of_thread
+    // There are two replicas, and a thread that waits in one may work for the other.
+    2 * (sampler + matrices + 4 * state_words + entries().map(summed).sum::<u64>() + threads * of_thread)
 }
 
 /// The job whose epochs are the steps.
@@ -217,6 +265,16 @@ mod tests {
     use stratum_graph::testing::InMemoryGraph;
 
     use super::*;
+
+    #[test]
+    fn a_replica_that_alone_diverges_has_a_flipped_bit() {
+        let diverged = || Err::<u64, _>(anyhow::Error::from(Diverged("the loss is NaN".into())));
+        let error = |outcomes| agreed("it", outcomes, |&it| it).unwrap_err();
+        assert!(error((diverged(), diverged())).is::<Diverged>());
+        for outcomes in [(diverged(), Ok(1)), (Ok(1), diverged()), (Ok(1), Ok(3))] {
+            assert!(error(outcomes).is::<Corrupt>());
+        }
+    }
 
     #[test]
     fn a_subgraph_of_all_vertices_gives_the_exact_outputs_twice_over() -> Result<()> {

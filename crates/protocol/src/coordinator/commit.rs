@@ -155,6 +155,10 @@ impl Coordinator {
             && self.is_durable(base)
             && self.recorders(base).all(|it| self.domains.are_apart(&it)))
         .then_some(base);
+        // One that was confirmed, has left the outboxes and has then lost all its copies cannot come back, so it holds up no other.
+        let heartbeats = self.run.placement.iter().filter_map(|machine| self.current(machine));
+        let released = heartbeats.map(|heartbeat| heartbeat.released).max().unwrap_or(0);
+        let undeclared = undeclared.filter(|&epoch| epoch > released || self.is_at_hand(epoch));
         undeclared.take_while(is_recorded).last().or(base).unwrap_or(0)
     }
 

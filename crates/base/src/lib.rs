@@ -8,6 +8,7 @@ mod process;
 pub mod progress;
 mod rack;
 pub mod timeouts;
+pub mod topology;
 mod units;
 
 use serde::{Deserialize, Serialize};

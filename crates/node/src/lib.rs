@@ -22,6 +22,7 @@ mod generation;
 mod handoff;
 mod mesh;
 mod moving;
+mod numa;
 mod parking;
 mod part;
 mod pass;

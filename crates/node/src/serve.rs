@@ -119,6 +119,8 @@ fn begin(
 }
 
 fn load(setup: Setup) -> Result<(Arc<Listener>, (Cell, Memory))> {
+    // Only speed depends on it, and a container may forbid it.
+    crate::numa::place(&setup.plan, setup.node).ok();
     let credentials = Credentials::load(&setup.credentials)?;
     let listener = match &setup.ports {
         Some(ports) => Listener::bind_within(setup.listen, ports.start..=ports.end - 1, credentials)?,

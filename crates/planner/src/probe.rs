@@ -2,7 +2,6 @@
 //!
 //! Each rate is the best of many short trials, which other work disturbs least.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::hint::black_box;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -12,7 +11,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use rustix::thread::{CpuSet, sched_getaffinity};
-use stratum_base::BadInput;
+use stratum_base::{BadInput, topology};
 use stratum_kernels::{Pages, dense};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
@@ -54,7 +53,7 @@ impl Hardware {
             disk: None,
             rack: None,
             uplink_bytes_per_second: None,
-            core_flops: core_flops()? * share_of_a_core(Path::new("/sys/devices/system/cpu"), allowed, cores),
+            core_flops: core_flops()? * share_of_a_core(Path::new(topology::PROCESSORS), allowed, cores),
             steal: std::fs::read_to_string("/proc/stat").ok().and_then(|it| steal(&it)).unwrap_or(0.0),
             disk_bytes_per_second: disk_bytes_per_second(&trial).with_context(measuring)?,
             link_bytes_per_second: ASSUMED_LINK_BYTES_PER_SECOND,
@@ -74,11 +73,7 @@ fn steal(stat: &str) -> Option<f64> {
 /// What each of so many busy `threads` gets of a core, on the `allowed` processors. Two hardware threads of one core share
 /// its multipliers, which one thread of a dense product fills by itself.
 fn share_of_a_core(processors: &Path, allowed: impl Iterator<Item = usize>, threads: u32) -> f64 {
-    let core_of = |number: usize| {
-        let siblings = processors.join(format!("cpu{number}/topology/thread_siblings_list"));
-        std::fs::read_to_string(siblings).unwrap_or(number.to_string())
-    };
-    (BTreeSet::from_iter(allowed.map(core_of)).len() as f64 / f64::from(threads)).min(1.0)
+    (topology::cores(processors, allowed) as f64 / f64::from(threads)).min(1.0)
 }
 
 /// The part of what is free that a plan may use.

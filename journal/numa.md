@@ -1,0 +1,31 @@
+# Threads and memory by NUMA node
+
+**Decision.** A node stays within one NUMA node if its machine's partitions divide evenly among them. If it has more threads than one has cores, it interleaves its pages. Otherwise the kernel decides.
+
+**No gain has been measured,** since every machine that we had has one NUMA node. The rule is tested against made-up folders of processors, and both system calls against the real kernel.
+
+## The problem
+
+Halvard's machines have 64 hardware threads on two sockets. The kernel gives a page to the socket whose thread first touches it, so a node's graph and weights lie where the thread that loaded them ran,
+and its matrices wherever their first pass did. The gathers are [bound by memory](memory-is-the-limit.md), and one socket's channels are half of the machine's.
+
+## Options
+
+| option | outcome |
+|---|---|
+| **A partition to a socket, by affinity alone** | Chosen where the plan allows it. Pages follow the first touch, and spill to the other socket when one is full, which a strict binding would turn into a killed node. |
+| **Interleaving** | Chosen for a node that spans sockets. Half of its reads are remote, but all channels and both directions of the link between sockets are used evenly. |
+| Tiles that belong to a socket, within one node | Not built. Every queue of tasks would need two ends, and its gain could not be timed here. Two partitions on a machine do the same. |
+| Having the planner choose a partition a socket | Not built. It costs mirrors and sums, and the price of a remote read is not known. |
+| A thread pinned to each core | Not built. Stages take turns on the same cores, and runs that share a host know nothing of each other. |
+
+Hardware threads count as what they are in two places, by one function: the planner gives each half of a core's products, and the rule above compares a node's threads with cores.
+
+## Libraries
+
+| library | why not |
+|---|---|
+| `hwlocality` | It is an alpha, and needs hwloc's C library in a wheel that must be portable. |
+| `many_cpus` | Its latest release needs Rust 1.95. The last for our 1.89 panics on a NUMA node without processors, as CXL and HBM make. It sets no policy for memory, and does not tell hardware threads from cores. |
+
+So affinity goes through `rustix`, the policy through `libc`, and the topology is two names in the kernel's folder of each processor, which need no parser.

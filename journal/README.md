@@ -92,6 +92,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [memory-is-the-limit](memory-is-the-limit.md): what holds 32 cores back, and sums in bands and sweeps, which move fewer bytes.
 - [cache-sets](cache-sets.md): binning shares in whole registers, a skewed matrix that showed no gain, and a large node's serial parts.
 - [against-the-release](against-the-release.md): the main job against two earlier builds and PyG, and one node from 1 to 32 cores.
+- [numa](numa.md): a node's threads and memory on a machine with several sockets.
 - [program-size](program-size.md): why the program must stay small, and the builds that were tried.
 - [waiting](waiting.md): what an epoch on separate machines waits for, with the latest comparison.
 - [scale](scale.md): what broke on leaving one host, and what the network costs.
@@ -121,6 +122,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [spread-epochs](spread-epochs.md): learned embeddings are saved by their owners and a partner, and copies lie in two racks.
 - [copies-on-every-machine](copies-on-every-machine.md): every machine keeps its own nodes' shards, so an epoch outlives its two holders.
 - [checkpoints](checkpoints.md): streaming checkpoints in pieces, and their mirror under Slurm.
+- [scrubbing](scrubbing.md): reading copies back at a fixed rate, and the stall that this uncovered.
 - [goodput](goodput.md): what notices, lost machines and lost racks cost, and spares that load meanwhile.
 - [coming-and-going](coming-and-going.md): planning for survivors during the wait, amending the plan, late machines, and machines that keep failing.
 - [notices](notices.md): handing checkpoints and votes over before a machine is taken away.

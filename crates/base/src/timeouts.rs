@@ -58,7 +58,7 @@ pub const PROMPT: Duration = Duration::from_secs(3);
 /// How long an idle connection for queries is used again.
 pub const IDLE_CONNECTION: Duration = Duration::from_secs(15);
 
-/// The longest rest between two readings of stored checkpoints, by which rot is found.
+/// The least rest between two rounds of reading stored checkpoints, by which rot is found.
 pub const SCRUB_REST: Duration = Duration::from_secs(5);
 
 /// How long a machine may take over a piece of a checkpoint, or over measuring itself, before others are asked.

@@ -57,6 +57,15 @@ impl Local {
         }
     }
 
+    /// The size of those that are good.
+    pub fn good_bytes(&self) -> u64 {
+        let bytes = |state: &LocalState| match state {
+            LocalState::Good(local) => local.shards.values().map(|shard| shard.bytes).sum(),
+            _ => 0,
+        };
+        self.states.values().map(bytes).sum()
+    }
+
     /// Whether shards up to `epoch` are still being read from the outbox.
     pub fn needs_outbox(&self, epoch: Epoch) -> bool {
         self.busy.range(..=epoch).any(|(_, task)| matches!(task, DiskWork::KeepLocal(..)))

@@ -14,8 +14,14 @@ use super::{Inheritance, Work};
 use crate::store::{Contents, LocalShards, LocalState, Manifest};
 use crate::{CommitLog, Directive, Epoch, GenerationId, Machine, Phase, Record, Share, Source, Stored, Time};
 
-/// After each copy the scrubber rests this many times as long as it read, up to [`SCRUB_REST`].
-const REST_PER_READ: u32 = 50;
+/// The scrubber reads checkpoints at this mean rate at most, and the commit log likewise. See journal/scrubbing.md.
+const SCRUB_BYTES_PER_SECOND: f64 = 2e6;
+
+/// Opening a copy's files costs about as much as reading this.
+const LEAST_READ_BYTES: u64 = 200_000;
+
+/// About what a record takes in the commit log.
+const RECORD_BYTES: u64 = 1000;
 
 /// How many of the latest repairs a heartbeat lists.
 const REPAIRS_LISTED: usize = 16;
@@ -133,10 +139,14 @@ pub(super) struct Storage {
     unfetched: BTreeMap<Epoch, (Time, String)>,
     /// The copies that have been read through since the nodes last ran, and their numbers of shards.
     checked: BTreeMap<Epoch, usize>,
-    /// The copy that the scrubber has got to, when it began to read it, and when it goes on.
+    /// The copy that the scrubber has got to, whether it has yet to rest after it, and when it goes on.
     scrubbing: Epoch,
-    scrub_began: Option<Time>,
+    owes_rest: bool,
     scrub_at: Time,
+    /// The size of the last copy that was read through. A bad one is taken to be as large.
+    checked_bytes: u64,
+    /// From when on the scrubber reads the commit log again.
+    scrub_records_at: Time,
     /// Since when the disk refuses writes, and why.
     error: Option<(Time, String)>,
     /// How many copies it has refused since then, and the size of the largest that is known.
@@ -182,8 +192,10 @@ impl Storage {
             unfetched,
             checked,
             scrubbing: Epoch::MAX,
-            scrub_began: None,
+            owes_rest: false,
             scrub_at: now + SCRUB_REST,
+            checked_bytes: 0,
+            scrub_records_at: now,
             error,
             refused: (0, 0),
             pulse_at: now,
@@ -411,8 +423,10 @@ impl Storage {
         if self.busy.contains(&self.scrubbing) || now < self.scrub_at {
             return;
         }
-        if let Some(began) = self.scrub_began.take() {
-            self.scrub_at = now + SCRUB_REST.min(REST_PER_READ * (now - began));
+        // The rest goes by bytes, and not by the time that they took, which a pause of the machine would stretch.
+        let rest_for = |bytes: u64| Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_SECOND);
+        if std::mem::take(&mut self.owes_rest) {
+            self.scrub_at = now + rest_for(self.checked_bytes.max(LEAST_READ_BYTES));
             return;
         }
         let good = self.copies.range(..self.scrubbing).next_back().map(|(epoch, _)| epoch);
@@ -420,12 +434,16 @@ impl Storage {
             [&self.damaged, &self.unreadable].map(|epochs| epochs.range(..self.scrubbing).next_back());
         match others.into_iter().fold(good, Option::max) {
             Some(&epoch) => {
-                (self.scrubbing, self.scrub_began) = (epoch, Some(now));
+                (self.scrubbing, self.owes_rest) = (epoch, true);
                 self.begin(now, epoch, DiskWork::Check(epoch), work);
             }
             None => {
-                (self.scrubbing, self.scrub_at) = (Epoch::MAX, now + SCRUB_REST);
-                work.extend(self.log.check(peers).map(Work::Disk));
+                let rest = SCRUB_REST.max(rest_for(self.local.good_bytes()));
+                (self.scrubbing, self.scrub_at) = (Epoch::MAX, now + rest);
+                if now >= self.scrub_records_at {
+                    self.scrub_records_at = now + rest_for(self.commit_log().next_epoch() * RECORD_BYTES);
+                    work.extend(self.log.check(peers).map(Work::Disk));
+                }
                 self.local.check(|state| matches!(state, LocalState::Good(_)), work);
             }
         }
@@ -540,6 +558,7 @@ impl Storage {
         self.settle(epoch);
         self.shares.extend(share.map(|share| (epoch, share)));
         self.checked.insert(epoch, shards.len());
+        self.checked_bytes = shards.iter().map(|shard| shard.bytes).sum();
         if self.copies.insert(epoch, weights_sha256).is_none() {
             self.unlabelled.insert(epoch);
             self.hold_copies_to_records(epoch);
@@ -621,4 +640,37 @@ fn a_spare_is_probed_for_all_the_copies_that_it_has_refused_together() {
     let mut work = Vec::new();
     storage.decide(Time::ZERO, Some(&Directive::default()), &mut work);
     assert!(work.iter().any(|it| matches!(it, Work::Disk(DiskWork::Probe(2, 100)))));
+}
+
+#[test]
+fn the_scrubber_keeps_to_its_rate_and_reads_small_checkpoints_every_30_s() {
+    use crate::store::Checksum;
+
+    const HOUR: u32 = 3600;
+    for bytes in [1_000, 10_000_000, 1_000_000_000] {
+        let shards = vec![Checksum { bytes, crc32: 0 }];
+        let local = |epoch| LocalState::Good(LocalShards::among(epoch, &shards, [0]));
+        // The three latest epochs and the best, and the latest's local shards.
+        let copies = BTreeMap::from([2, 7, 8, 9].map(|epoch| (epoch, String::new())));
+        let contents = Contents { copies, local: [(9, local(9))].into(), ..Contents::default() };
+        let (mut storage, mut reads) = (Storage::new(Time::ZERO, "a".into(), contents), Vec::new());
+        for now in (0..10 * HOUR).map(|tick| Time::ZERO + tick * Duration::from_millis(100)) {
+            let mut work = Vec::new();
+            storage.scrub(now, &[], &mut work);
+            for task in work {
+                let event = match task {
+                    Work::Disk(DiskWork::Check(epoch)) => {
+                        DiskEvent::Checked(Manifest { epoch, shards: shards.clone(), ..Manifest::default() })
+                    }
+                    Work::Disk(DiskWork::CheckLocal(epoch)) => DiskEvent::Local(epoch, Some(local(epoch))),
+                    _ => continue,
+                };
+                reads.push(now);
+                storage.on(now, event);
+            }
+        }
+        assert!((reads.len() as u64 - 1) * bytes <= 2_000_000 * u64::from(HOUR), "{bytes}");
+        let longest_round = reads.windows(6).map(|it| it[5] - it[0]).max().expect("it goes round");
+        assert!(longest_round <= Duration::from_secs(30.max(bytes / 399_000)), "{bytes}: {longest_round:?}");
+    }
 }

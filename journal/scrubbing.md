@@ -1,0 +1,34 @@
+# The scrubber reads at a fixed rate
+
+**Decision.** After each copy an agent rests for as long as its bytes take at 2 MB/s. Local shards count too, and the commit log has a budget of its own.
+
+| one agent, with four copies of GCNII 32 x 256 (25 MB each), over 120 s in which nothing is saved | MB/s from the disk | its share of a core |
+|---|---|---|
+| a rest of 50 times the reading's time, and of 5 s at most | 7.4 | 1.8% |
+| **a rest by bytes** | **1.7** | **1.2%** |
+
+That is one run of each, side by side on a busy Xeon, and both agents of a run agreed within 0.1%. So a MB takes about a millisecond, and the search for rot fell from 0.8% of a core to 0.2%.
+
+## The problem
+
+128 emulated machines [read 83 GB an epoch](where-the-time-goes.md), and on real ones agents and etcd take 2 to 4% of the cores. The rest was capped at 5 s, so a copy of gigabytes, as with learned
+embeddings, was read nearly all the time. Local shards and the whole commit log were read at every round, with no rest of their own.
+
+**A wrong guess:** that the scrubber was most of an agent's time. It was about 40%. The other 1% of a core is heartbeats and the disk's pulse, and etcd is apart from that.
+
+## Options
+
+| option | outcome |
+|---|---|
+| The same rest by time, with no cap | Not built. A machine that is paused for a minute while it reads would then rest for an hour, and no interval could be promised. |
+| 5 MB/s, which keeps a round of 30 s for the main job | Not built. It saves a third. |
+| **2 MB/s** | A round takes 30 s at most for checkpoints of 10 MB, and a minute for the main job's. At 10 GB a machine it takes 7 hours, but the newest copies are then younger than that, and were checked as they came. |
+
+A copy counts as 200 kB at least, or thousands of tiny ones would be opened without a pause.
+
+## What it uncovered
+
+Small copies are now read sooner in the simulation, and `an_epoch_that_loses_its_copies_on_the_way_to_being_saved_is_fetched_again` failed: the nodes were started a second time, after "no work moves".
+The test had passed only because the rot was found late. The nodes drop an epoch from their outboxes once a roll call has confirmed it, before etcd has published it. If all its copies were
+lost just then, it could not be fetched again, and the coordinator published no later epoch either. Now such an epoch holds up no other, as if it had rotted a moment after it was published.
+With 600 instants in place of the test's 60, no run starts twice.

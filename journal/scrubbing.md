@@ -32,3 +32,7 @@ Small copies are now read sooner in the simulation, and `an_epoch_that_loses_its
 The test had passed only because the rot was found late. The nodes drop an epoch from their outboxes once a roll call has confirmed it, before etcd has published it. If all its copies were
 lost just then, it could not be fetched again, and the coordinator published no later epoch either. Now such an epoch holds up no other, as if it had rotted a moment after it was published.
 With 600 instants in place of the test's 60, no run starts twice.
+
+`kills_between_which_epochs_are_saved_cost_no_slot` failed too, and that test was wrong. Its 20 kills cost about the 20 s after which a machine is [unreliable](coming-and-going.md) and gives way, a rule that came later.
+With the old scrubber it failed on 47 of 60 seeds, and with the new on 49; its own had been a lucky one. It now deals the same kills on six seeds. The machine must never count as dying, and must keep its slot through 13 kills.
+With the later rule taken out, 20 seeds keep the slot through all 20 kills. If saved epochs do not clear the count of kills, which is the bug that it guards against, it fails at the eighth.

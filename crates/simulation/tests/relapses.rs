@@ -69,14 +69,23 @@ fn with_no_spare_the_stall_says_what_to_do_and_the_run_does_not_fail() -> Outcom
 }
 
 #[test]
-fn kills_between_which_epochs_are_saved_cost_no_slot() -> Outcome {
-    let mut world = training(Setup { machines: 3, spares: 1, ..Setup::default() })?;
-    for _ in 0..20 {
-        world.strike(KillNode(2));
-        world.run(LATE)?;
-        world.run_to_epoch(world.saved() + 1)?;
+fn kills_between_which_epochs_are_saved_cost_no_slot_until_they_have_cost_a_whole_wait() -> Outcome {
+    // These last twice as long as a machine that keeps dying is waited for. A few more cost enough to make it unreliable.
+    const SURELY_FORGIVEN: u32 = 13;
+    for seed in 0..6 {
+        let mut world = training(Setup { machines: 3, spares: 1, seed, ..Setup::default() })?;
+        for kills in 1..=20 {
+            world.strike(KillNode(2));
+            world.run(LATE)?;
+            world.run_to_epoch(world.saved() + 1)?;
+            assert!(world.overdue().is_empty(), "seed {seed}, after {kills} kills");
+            assert!(
+                world.placed() == [0, 1, 2] || kills > SURELY_FORGIVEN,
+                "seed {seed}, after {kills} kills"
+            );
+        }
+        assert_eq!(world.status(), None, "seed {seed}");
     }
-    assert_eq!((world.placed(), world.status()), (vec![0, 1, 2], None));
     Ok(())
 }
 

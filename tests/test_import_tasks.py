@@ -99,8 +99,8 @@ def test_workers_share_every_kind_of_graph(lab, name):
     assert digests(lab.folder / "data") == made(lab, *command)
 
 
-@pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
 def test_the_features_of_a_table_are_read_once_by_all_workers_together(lab):
+    """Only the count of the bytes needs strace."""
     ids, (vertices, edges) = np.arange(60_000), (lab.folder / "vertices", lab.folder / "e.parquet")
     draw = np.random.default_rng(0)
     columns = {"id": ids, "label": ids % 3, "row_nr": ids, "odd": ids % 2, "part": ids // 5000}
@@ -117,15 +117,17 @@ def test_the_features_of_a_table_are_read_once_by_all_workers_together(lab):
     alone = made(lab, *command)
 
     (traces := lab.fresh("traces")).mkdir()
-    lab.prefix = ["strace", "-ff", "--seccomp-bpf", "-s0", "-e", "trace=/read", f"-o{traces}/of"]
-    lab.prefix += [f"-P{it}" for it in parts]
+    if strace := shutil.which("strace"):
+        lab.prefix = [strace, "-ff", "--seccomp-bpf", "-s0", "-e", "trace=/read", f"-o{traces}/of"]
+        lab.prefix += [f"-P{it}" for it in parts]
     workers = [lab.start(*command, "data", "--worker") for _ in range(2)]
     for worker in workers:
         reach(worker, "waiting")
     assert "reading vertices" in lab.stratum(*command, "data", "--share").stderr
     # Each has come past the tables, so it has read what it would by itself.
     assert all(re.search("communities|writing", worker.finish()) for worker in workers)
-    calls = "".join(it.read_text() for it in traces.iterdir())
-    read_bytes = sum(map(int, re.findall(r"= (\d+)$", calls, re.MULTILINE)))
-    assert 1 <= read_bytes / sum(it.stat().st_size for it in parts) < 1.5
     assert digests(lab.folder / "data") == alone
+    if strace:
+        calls = "".join(it.read_text() for it in traces.iterdir())
+        read_bytes = sum(map(int, re.findall(r"= (\d+)$", calls, re.MULTILINE)))
+        assert 1 <= read_bytes / sum(it.stat().st_size for it in parts) < 1.5

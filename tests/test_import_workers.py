@@ -78,6 +78,23 @@ def test_a_lost_workers_task_is_taken_over(lab, fault):
         assert_whole(lab, None, "--seed=1")
 
 
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_an_import_resumes_without_a_worker_that_is_lost_in_a_task(lab, fault):
+    leader, (worker, other) = start_team(lab, 2)
+    reach(leader, "checking edges")
+    stop_in_a_task(worker)
+    leader.send_signal(signal.SIGINT)
+    assert "resumes" in leader.finish(code=1)
+    worker.send_signal(fault)
+    said = lab.stratum(*COMMAND, "--share").stderr
+    assert "dropping repeats" not in said and ANEW not in said
+    assert "no more work" in other.finish()
+    assert_whole(lab)
+    if fault == signal.SIGSTOP:
+        worker.send_signal(signal.SIGCONT)
+        assert "no more work" in worker.finish() and not list(worker.scratch.iterdir())
+
+
 def test_workers_may_be_lost_one_after_another(lab):
     command = ["generate", "data", "--vertices=300000", *RECIPE[1:]]
     leader, workers = start_team(lab, 3, *command)

@@ -44,17 +44,21 @@ const LEAST_CAP_BYTES: u64 = 20_000_000;
 /// What a bucket's client and one part of an upload add.
 const MORE_FOR_BUCKET_BYTES: u64 = 10_000_000;
 const MAX_TASK_BYTES: u64 = 256 << 20;
-/// Without a cap a leader knows nothing of its workers' memory. One with 2 GB for each thread can run a task of this size
+/// Without a cap a leader knows nothing of its workers' memory. One with 1 GB for each thread can run a task of this size
 /// on each.
 const MAX_SHARED_TASK_BYTES: u64 = 32 << 20;
+/// The machines of a cluster are taken to be like their leader, up to 4 GB for each thread. Tasks of this size shuffle 100 GB in
+/// one level.
+const MAX_CLUSTER_TASK_BYTES: u64 = 128 << 20;
 const LEAST_TASK_BYTES: u64 = 64 << 10;
 /// A step is cut into this many tasks, unless they would be smaller than the size that follows or larger than memory allows.
 const TASKS_PER_STEP: u64 = 256;
 const SMALL_TASK_BYTES: u64 = 4 << 20;
 /// A large cluster gets more: so many for each of its threads, unless they would be smaller than the size that follows.
-/// A shuffle reads a range for each pair of tasks, and those must stay long.
 const TASKS_PER_THREAD: u64 = 3;
 const SHARED_TASK_BYTES: u64 = 32 << 20;
+/// A shuffle reads a range for each pair of tasks. So a step is not cut so finely that less than this is left for each pair.
+const PAIR_BYTES: u64 = 128 << 10;
 /// A pass over all vertices gives a thread so many at a time.
 pub(crate) const PASS_ROWS: usize = 1 << 14;
 
@@ -376,7 +380,8 @@ impl<'a> Workspace<'a> {
 
     /// The size of a task in a step that handles so many bytes.
     pub fn task_bytes_for(&self, step_bytes: u64) -> u64 {
-        let for_all = (step_bytes / self.tasks_for_all()).max(SHARED_TASK_BYTES);
+        let least_bytes = SHARED_TASK_BYTES.max(step_bytes.saturating_mul(PAIR_BYTES).isqrt());
+        let for_all = (step_bytes / self.tasks_for_all()).max(least_bytes);
         (step_bytes / TASKS_PER_STEP).max(SMALL_TASK_BYTES).min(for_all).min(self.largest_task_bytes())
     }
 
@@ -422,7 +427,11 @@ impl Limits {
     fn task_sizes(options: &Options) -> TaskSizes {
         let Self { memory_bytes, threads } = Self::of(options);
         let is_known = options.is_memory_a_cap || options.sharing == Sharing::Alone;
-        let most_bytes = if is_known { MAX_TASK_BYTES } else { MAX_SHARED_TASK_BYTES };
+        let most_bytes = match options.workers {
+            _ if is_known => MAX_TASK_BYTES,
+            0 => MAX_SHARED_TASK_BYTES,
+            _ => MAX_CLUSTER_TASK_BYTES,
+        };
         TaskSizes {
             task_bytes: (memory_bytes / threads / 16).min(most_bytes),
             threads: threads * (1 + u64::from(options.workers)),

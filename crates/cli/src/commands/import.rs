@@ -431,9 +431,10 @@ pub fn make_dataset(
         &folder,
         Options {
             threads: limits.threads,
-            memory_bytes: limits
-                .memory
-                .map_or_else(|| Options::memory_within(stratum_planner::available_memory_bytes()), |it| it.0),
+            memory_bytes: limits.memory.map_or_else(
+                || Options::memory_within(stratum_planner::available_memory_bytes(), sharing),
+                |it| it.0,
+            ),
             workers: limits.machines.unwrap_or(0),
             is_memory_a_cap: limits.memory.is_some(),
             progress: Some(&show),

@@ -10,8 +10,8 @@ use stratum_base::bad_input;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::source::{Edge, Source};
-use crate::tasks::{Bucket, Files};
-use crate::workspace::Workspace;
+use crate::tasks::{Bucket, Files, in_any_order};
+use crate::workspace::{Workspace, prefer_huge_pages};
 use crate::{Candidate, Direction};
 
 /// What one pass over the edges tells.
@@ -158,14 +158,15 @@ impl Census {
                 })?;
             }
             counts.iter_mut().filter(|_| symmetric).for_each(|own| own[1] = own[0]);
-            output.section(&counts)?;
+            // Every process reads these, and most counts fit a byte.
+            output.section(&counts.iter().try_fold(Vec::new(), |all, own| postcard::to_extend(own, all))?)?;
             Ok(counts.iter().map(|&own| degree(own)).sum::<u64>())
         })?;
         if counted.notes.iter().sum::<u64>() != 2 * edges {
             bad_input!("a vertex has over {} edges in one direction; remove repeated edges", u32::MAX);
         }
         let edge_types = if source.edge_type.is_some() { last_kind + 1 } else { 0 };
-        let counts = counted.files.section(0).load()?;
+        let counts = load_counts(&counted.files, &rows)?;
         Ok((
             Self { shuffle, counts, edges, symmetric, undirected, edge_types, has_negative_weights },
             neighbours,
@@ -184,6 +185,23 @@ impl Census {
     pub fn has_repeated_loops(&self) -> bool {
         self.counts.par_iter().any(|own| own[2] > 1)
     }
+}
+
+/// The counts that the tasks of these `rows` have written.
+fn load_counts(files: &Files, rows: &[Range<u32>]) -> Result<Vec<[u32; 3]>> {
+    let mut counts = vec![[0; 3]; rows.last().map_or(0, |last| last.end as usize)];
+    prefer_huge_pages(&mut counts);
+    let mut rest = &mut counts[..];
+    let pieces = rows.iter().map(|rows| rest.split_off_mut(..rows.len()).expect("the rows add up to it"));
+    in_any_order(pieces.enumerate().collect()).try_for_each(|(task, piece)| {
+        let bytes = files.of_task(task)[0].read_all::<u8>()?;
+        let mut unread = &bytes[..];
+        for own in piece {
+            (*own, unread) = postcard::take_from_bytes(unread)?;
+        }
+        anyhow::Ok(())
+    })?;
+    Ok(counts)
 }
 
 fn degree([ins, outs, _]: [u32; 3]) -> u64 {

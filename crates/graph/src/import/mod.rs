@@ -108,9 +108,12 @@ impl Default for Options<'_> {
 
 impl Options<'_> {
     /// The [`Self::memory_bytes`] that suit a host with so much free, where there is no cap. Most is left to the vertices'
-    /// arrays and to the kernel's cache of scratch files.
-    pub fn memory_within(free_bytes: u64) -> u64 {
-        (free_bytes / 4).max(Self::default().memory_bytes.min(free_bytes / 2))
+    /// arrays and to the kernel's cache of scratch files. A host that shares the work has only a part of those files.
+    pub fn memory_within(free_bytes: u64, sharing: Sharing) -> u64 {
+        match sharing {
+            Sharing::Alone => (free_bytes / 4).max(Self::default().memory_bytes.min(free_bytes / 2)),
+            Sharing::Leader | Sharing::Worker => free_bytes / 2,
+        }
     }
 
     /// The bucket that workers write to, if there are both.
@@ -231,8 +234,8 @@ pub(crate) fn convert(
     // This takes the memory that ordering has given back.
     let last_loops = &loops::LastLoops::find(workspace, source, &census)?;
     let meta = Meta { has_unequal_loops: !last_loops.is_empty(), ..meta };
-    let (counts, symmetric, undirected): (Vec<_>, _, _) =
-        (order.par_iter().map(|&id| census.counts(id)).collect(), census.symmetric, census.undirected);
+    let counts = order::tabulate(order.len() as u32, |row| census.counts(order[row as usize]));
+    let (symmetric, undirected) = (census.symmetric, census.undirected);
     drop(census);
     write::Writer {
         workspace,

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 
 use super::passes::{all_below, scattered, tabulate, totals};
 use crate::tasks::{Blob, Files, Note, Output, ReadAt, Steps, group_by};
+use crate::workspace::prefer_huge_pages;
 
 /// Stands for no vertex.
 pub(super) const NONE: u32 = u32::MAX;
@@ -22,8 +23,9 @@ const SHARED_SWEEP_BYTES: u64 = 8 << 20;
 /// All notes pass through one process and one file, so a task of a sweep that finds more than this writes it.
 const MOST_NOTED_BYTES: usize = 16 << 10;
 
-/// Stored links are renamed in so many rounds, so that scratch space holds only a part of their records.
-const RENAMING_ROUNDS: usize = 4;
+/// The first graph's links are renamed in so many rounds, so that scratch space holds only a part of their records. Those that
+/// come of it take as few as that room allows.
+const RENAMING_ROUNDS: u64 = 4;
 
 /// One entry of a vertex's list.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -155,6 +157,10 @@ pub(super) struct Links {
     offsets: Vec<u64>,
     /// Each vertex's total weight, until it is scaled for a clustering.
     pub volumes: Vec<f32>,
+    /// The outputs that hold nothing else of use but its stored lists.
+    files: Vec<Files>,
+    /// How many links are renamed in one round.
+    round_links: u64,
 }
 
 enum Place {
@@ -164,18 +170,33 @@ enum Place {
 
 impl Links {
     /// The graph whose [`Lists`] the tasks of one or more steps have written.
-    pub fn written_to(steps: &Steps, files: &[Files]) -> Result<Self> {
-        let [lists, heads] = [0, 1].map(|at| {
+    pub fn written_to(steps: &Steps, mut files: Vec<Files>) -> Result<Self> {
+        let [lists, mut heads] = [0, 1].map(|at| {
             files[1..].iter().fold(files[0].section(at), |all, more| all.followed_by(&more.section(at)))
         });
         let task_bytes = steps.workspace.largest_task_bytes();
         let is_small = lists.bytes() <= (32 * steps.least_task_bytes()).min(task_bytes);
         let lists = if is_small { Place::Held(lists.read_all()?) } else { Place::Stored(lists) };
+        if is_small {
+            files.clear();
+        } else {
+            // Whoever comes late reads the heads again, so they must outlast the lists.
+            let pieces = heads.by_file();
+            let copy = |piece: &&Blob, output: &mut Output| output.section(&piece.read_all::<u8>()?);
+            heads =
+                steps.run_near(TITLE, &Vec::from_iter(&pieces), |it| it.file_at(0), copy)?.files.section(0);
+        }
         let vertices = heads.bytes() / size_of::<Head>() as u64;
         steps.workspace.check_room_for_arrays(vertices, 12)?;
         let mut offsets = vec![0; vertices as usize + 1];
+        prefer_huge_pages(&mut offsets);
         heads.load_into(&mut offsets[1..])?;
-        Ok(Self::new(lists, offsets))
+        Ok(Self { files, ..Self::new(lists, offsets) })
+    }
+
+    /// Frees its scratch space too. All steps that read it must be done.
+    pub fn discard(self, steps: &Steps) {
+        self.files.iter().for_each(|files| steps.discard(files));
     }
 
     pub fn held(Lists { links, heads, .. }: Lists) -> Self {
@@ -191,14 +212,14 @@ impl Links {
 
     /// Each of `offsets` but the first comes as the bits of a [`Head`].
     fn new(lists: Place, mut offsets: Vec<u64>) -> Self {
+        let volumes =
+            tabulate(offsets.len() as u32 - 1, |it| cast::<_, Head>(offsets[it as usize + 1]).volume);
         let mut count = 0;
-        let volumes = offsets[1..].iter_mut().map(|offset| {
-            let head: Head = cast(*offset);
-            count += u64::from(head.degree);
+        for offset in &mut offsets[1..] {
+            count += u64::from(cast::<_, Head>(*offset).degree);
             *offset = count;
-            head.volume
-        });
-        Self { lists, volumes: volumes.collect(), offsets }
+        }
+        Self { lists, volumes, offsets, files: Vec::new(), round_links: count.div_ceil(RENAMING_ROUNDS) }
     }
 
     pub fn vertices(&self) -> u32 {
@@ -235,7 +256,8 @@ impl Links {
             Place::Stored(all) => Place::Stored(all.slice(span.start * LINK_BYTES..span.end * LINK_BYTES)),
         };
         let offsets = self.offsets[at.start..=at.end].iter().map(|offset| offset - span.start).collect();
-        Ok(Self { lists, offsets, volumes: self.volumes[at].to_vec() })
+        let round_links = (span.end - span.start).div_ceil(RENAMING_ROUNDS);
+        Ok(Self { lists, offsets, volumes: self.volumes[at].to_vec(), files: Vec::new(), round_links })
     }
 
     /// The same with its lists in the store of `steps`, which may be far nearer.
@@ -244,7 +266,7 @@ impl Links {
         let copy = steps.run(TITLE, &steps.workspace.tasks(all.bytes(), 1), |span, output| {
             output.section(&all.read::<u8>(span.clone())?)
         })?;
-        Ok(Self { lists: Place::Stored(copy.files.section(0)), ..self })
+        Ok(Self { lists: Place::Stored(copy.files.section(0)), files: vec![copy.files], ..self })
     }
 
     /// The output that has the middle of some vertices' lists.
@@ -263,16 +285,19 @@ impl Links {
         })
     }
 
-    /// Runs of `vertices` whose lists are each a task.
-    fn tasks(&self, steps: &Steps, vertices: Range<u32>) -> Vec<Range<u32>> {
-        let span = self.span(&vertices);
-        let all_bytes = (span.end - span.start) * LINK_BYTES;
-        let for_all = (all_bytes / steps.workspace.tasks_for_all()).max(SHARED_SWEEP_BYTES);
-        let bytes = (all_bytes / TASKS_PER_SWEEP).min(for_all).max(steps.least_task_bytes());
-        let links = bytes.min(steps.workspace.largest_task_bytes()) / LINK_BYTES;
+    /// Runs of `vertices` whose lists are each a task, of up to so many `bytes`. A task ends with a file if it can, so that the
+    /// holder of that file reads from nobody else.
+    fn tasks(&self, steps: &Steps, vertices: Range<u32>, bytes: u64) -> Vec<Range<u32>> {
+        let bytes = bytes.max(steps.least_task_bytes()).min(steps.workspace.largest_task_bytes());
+        let links_from = |first: u64| {
+            let (Place::Stored(all), start) = (&self.lists, first * LINK_BYTES) else { return u64::MAX };
+            let left = (all.file_end(start + bytes.min(steps.least_task_bytes()) / 2) - start).max(1);
+            left.div_ceil(left.div_ceil(bytes)) / LINK_BYTES
+        };
         let from = |start: u32| {
             let ends = &self.offsets[start as usize + 1..=vertices.end as usize];
-            let fitting = ends.partition_point(|&end| end - self.offsets[start as usize] <= links);
+            let (first, links) = (self.offsets[start as usize], links_from(self.offsets[start as usize]));
+            let fitting = ends.partition_point(|&end| end - first <= links);
             (start < vertices.end).then(|| start..start + fitting.max(1) as u32)
         };
         std::iter::successors(from(vertices.start), |task| from(task.end)).collect()
@@ -290,9 +315,11 @@ impl Links {
         if self.is_held() {
             return self.with_window(&vertices, |window| visit(window, scratch, found));
         }
+        let all_bytes = self.span(&vertices).count() as u64 * LINK_BYTES;
+        let for_all = (all_bytes / steps.workspace.tasks_for_all()).max(SHARED_SWEEP_BYTES);
         let results = steps.run_near(
             TITLE,
-            &self.tasks(steps, vertices),
+            &self.tasks(steps, vertices, (all_bytes / TASKS_PER_SWEEP).min(for_all)),
             |it| self.file_of(it),
             |vertices, output| {
                 let mut found = Vec::new();
@@ -302,7 +329,7 @@ impl Links {
                 Ok(found)
             },
         )?;
-        *found = results.files.section(0).read_all()?;
+        *found = results.files.section(0).load()?;
         found.extend(results.notes.into_iter().flatten());
         found.sort();
         Ok(())
@@ -350,8 +377,9 @@ impl Links {
         let loads = totals(count, name, add);
         let rows = steps.workspace.buckets(count, 1, |row| 12 * u64::from(loads[row as usize]) + 16);
         drop(loads);
-        let (tasks, mut files) = (self.tasks(steps, 0..self.vertices()), Vec::new());
-        for some in rows.chunks(rows.len().div_ceil(RENAMING_ROUNDS)) {
+        let task_bytes = steps.workspace.task_bytes_for(self.link_count() * LINK_BYTES * 3 / 2);
+        let (tasks, mut files) = (self.tasks(steps, 0..self.vertices(), task_bytes), Vec::new());
+        for some in rows.chunks(rows.len().div_ceil(self.link_count().div_ceil(self.round_links) as usize)) {
             let all = some[0].start..some[some.len() - 1].end;
             let shuffled = steps.shuffle_near(
                 TITLE,
@@ -374,7 +402,7 @@ impl Links {
             steps.discard(&shuffled.files);
             files.push(written.files);
         }
-        Self::written_to(steps, &files)
+        Ok(Self { round_links: self.round_links, ..Self::written_to(steps, files)? })
     }
 
     /// The graph of the clusters, and the cluster that each of its vertices stands for. Clusters of vertices without
@@ -412,6 +440,34 @@ impl Links {
 }
 
 #[test]
+fn sweeps_keep_within_files_and_heads_outlast_discarded_lists() -> Result<()> {
+    const VERTICES: u32 = 1 << 20;
+    crate::tasks::with_steps(|steps| {
+        let parts = [0..300_000, 300_000..700_001, 700_001..VERTICES];
+        let graph = |steps: &Steps| {
+            let written = steps.run(TITLE, &parts, |vertices, output| {
+                let mut lists = Lists::default();
+                for vertex in vertices.clone() {
+                    lists.links.push(Link { to: vertex ^ 1, weight: 1.0 });
+                    lists.end_list();
+                }
+                lists.write(output)
+            })?;
+            Links::written_to(steps, vec![written.files])
+        };
+        let (again, first) = (steps.replayed(), graph(steps)?);
+        let tasks = first.tasks(steps, 0..VERTICES, 1 << 20);
+        assert_eq!(tasks.len(), 10);
+        assert!(tasks.iter().all(|task| parts.iter().any(|it| it.start <= task.start && task.end <= it.end)));
+        first.discard(steps);
+        let late = graph(&again)?;
+        assert_eq!(late.link_count(), u64::from(VERTICES));
+        assert!(late.with_window(&(0..1), |_| ()).is_err());
+        Ok(())
+    })
+}
+
+#[test]
 fn a_sweep_keeps_the_order_of_what_was_noted_and_of_what_was_written() -> Result<()> {
     const VERTICES: u32 = 1 << 20;
     crate::tasks::with_steps(|steps| {
@@ -420,7 +476,7 @@ fn a_sweep_keeps_the_order_of_what_was_noted_and_of_what_was_written() -> Result
             lists.links.push(Link { to: vertex ^ 1, weight: 1.0 });
             lists.end_list();
         }
-        let graph = Links::written_to(steps, &[steps.run(TITLE, &[lists], Lists::write)?.files])?;
+        let graph = Links::written_to(steps, vec![steps.run(TITLE, &[lists], Lists::write)?.files])?;
         assert!(!graph.is_held());
         let (is_wanted, mut found) = (|&it: &u32| it >> 17 & 1 == 1 || it.is_multiple_of(100), Vec::new());
         graph.sweep(steps, 0..VERTICES, (&mut (), &mut found), |window, (), found| {

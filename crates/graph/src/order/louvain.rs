@@ -56,10 +56,11 @@ pub(super) fn communities(steps: &Steps, graph: &Links, rules: Rules) -> Result<
     }
     let (coarse, clusters) = graph.contract(steps, &cluster_of)?;
     if coarse.vertices() == graph.vertices() {
+        coarse.discard(steps);
         return Ok(cluster_of);
     }
     let mut merged = communities(steps, &coarse, rules)?;
-    drop(coarse);
+    coarse.discard(steps);
     steps.workspace.check_room_for_arrays(graph.vertices().into(), 8)?;
     let mut merged_into = tabulate(graph.vertices(), |cluster| cluster);
     look_up(&mut merged, &clusters);
@@ -102,6 +103,7 @@ pub(super) fn places(
     for (rank, child) in (0..).zip(order) {
         places[clusters[child as usize] as usize] = spread(rank, coarse.vertices());
     }
+    coarse.discard(steps);
     Ok(places)
 }
 

@@ -21,7 +21,7 @@ use crate::tasks::{Results, Step, Steps, group_by};
 use crate::workspace::{Workspace, prefer_huge_pages, runs};
 use links::{LINK_BYTES, Link, Links, Lists, NONE};
 use passes::{all_below, totals};
-pub(crate) use passes::{inverse, scattered};
+pub(crate) use passes::{inverse, scattered, tabulate};
 
 /// A vertex with this many times the mean degree says nothing about communities, and is left out.
 const GIANT_FACTOR: u64 = 1024;
@@ -90,7 +90,7 @@ fn weigh_edges(steps: &Steps, census: &Census, neighbours: &Neighbours) -> Resul
     })?;
     drop(scales);
     neighbours.discard(steps.workspace);
-    Links::written_to(steps, &[written.files])
+    Links::written_to(steps, vec![written.files])
 }
 
 /// Where splitting ends.
@@ -142,9 +142,10 @@ impl Communities {
             move |other: u32| if other.wrapping_sub(start) < size { other.wrapping_sub(start) } else { NONE }
         };
         let inner = (!open.is_empty()).then(|| graph.renamed(steps, graph.vertices(), &position, within));
-        drop(graph);
+        let inner = inner.transpose()?;
+        graph.discard(steps);
         let limits = Limits { depth: limits.depth - 1, ..limits };
-        Ok(Self { order: inverse(&position), inner: inner.transpose()?, open, limits })
+        Ok(Self { order: inverse(&position), inner, open, limits })
     }
 
     /// Gives the final order from the end of the open community before `some` to the end of their last. One past the last

@@ -15,7 +15,7 @@ pub(super) fn all_below(count: u32) -> impl IndexedParallelIterator<Item = u32> 
 }
 
 /// An array that is made on all threads, to be read at random.
-pub(super) fn tabulate<T: Send>(count: u32, value: impl Fn(u32) -> T + Sync + Send) -> Vec<T> {
+pub(crate) fn tabulate<T: Send>(count: u32, value: impl Fn(u32) -> T + Sync + Send) -> Vec<T> {
     let mut all = Vec::with_capacity(count as usize);
     prefer_huge_pages(all.spare_capacity_mut());
     all.par_extend(all_below(count).map(value));

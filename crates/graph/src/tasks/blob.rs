@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use stratum_base::Corrupt;
 
 use super::{TaskStore, checked};
-use crate::workspace::ranges;
+use crate::workspace::{prefer_huge_pages, ranges};
 
 /// Bytes that any thread may read by position.
 pub(crate) trait ReadAt: Send + Sync + std::fmt::Debug {
@@ -68,6 +68,17 @@ impl Blob {
         slice
     }
 
+    /// Its part in each file.
+    pub fn by_file(&self) -> Vec<Self> {
+        self.pieces.iter().map(|piece| self.slice(piece.span.clone())).collect()
+    }
+
+    /// Where the part of the file ends that has the byte at this offset, or else where all ends.
+    pub fn file_end(&self, offset: u64) -> u64 {
+        let at = self.pieces.partition_point(|piece| piece.span.end <= offset);
+        self.pieces.get(at).map_or(self.bytes(), |piece| piece.span.end)
+    }
+
     pub fn followed_by(mut self, more: &Self) -> Self {
         more.stretches(0..more.bytes()).for_each(|(file, stretch)| self.push(file, stretch));
         self
@@ -86,6 +97,7 @@ impl Blob {
     /// The same on all threads, for what a process reads between steps.
     pub fn load<T: Pod + Send>(&self) -> Result<Vec<T>> {
         let mut values = vec![T::zeroed(); self.bytes() as usize / size_of::<T>()];
+        prefer_huge_pages(&mut values);
         self.load_into(&mut values).map(|()| values)
     }
 

@@ -397,6 +397,14 @@ impl Write for Output<'_> {
     }
 }
 
+#[cfg(test)]
+impl Steps<'_> {
+    /// The steps from here on, as a process that comes later has them.
+    pub fn replayed(&self) -> Self {
+        Self { count: Arc::new(self.count.load(Relaxed).into()), ..self.clone() }
+    }
+}
+
 /// Gives a test the steps of an import on one host.
 #[cfg(test)]
 pub(crate) fn with_steps<T: Send>(run: impl Fn(&Steps) -> Result<T> + Sync) -> Result<T> {

@@ -12,7 +12,8 @@ use super::{Blob, Files, Note, Output, Steps};
 
 /// Sections are about this long at least, if tasks are large enough for 16 of them.
 const LEAST_SECTION_BYTES: u64 = 64 << 10;
-const MOST_SECTIONS: u64 = 256;
+/// Every process keeps the place of each section of each task.
+const MOST_SECTIONS: u64 = 2048;
 
 /// The records of some consecutive rows. A record is `words` numbers, of which the first is its row.
 pub(crate) struct Bucket {

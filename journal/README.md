@@ -49,6 +49,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [import-as-tasks](import-as-tasks.md): steps that resume, and that many machines can share.
 - [import-on-all-threads](import-on-all-threads.md): ids, labels and new ends by tasks, and defaults that suit the machine.
 - [import-over-the-wire](import-over-the-wire.md): workers hold their results and a leader deals the tasks, so that a store sees only the dataset.
+- [whole-graph](whole-graph.md): 400M vertices and 12B edges, from Parquet parts to saved epochs.
 - [import](import.md): importing under a memory cap, into a format that can be checked in pieces.
 - [sources-misread](sources-misread.md): URLs taken for folders, OGB's missing reverses, and edges held as matrices.
 - [ordering](ordering.md): the order of the vertices, which bounds traffic and cache misses.

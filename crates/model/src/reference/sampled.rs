@@ -303,22 +303,23 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a flipped bit passed")] // Expected to fail: a known issue.
     fn a_bit_that_flips_in_a_subgraph_is_caught() {
         let folder = tempfile::tempdir().unwrap();
         let dataset = InMemoryGraph::awkward(0).import(folder.path()).unwrap();
         let source = Source { dataset: &dataset, fetch: &|_| Ok(()), labelled: Vertex::TRAIN };
         let rows = dataset.meta().vertices as usize;
-        let job = serde_json::json!({ "dataset": "-", "run": "-", "model": { "kind": "gcn" } });
+        let training = serde_json::json!({ "sampled_steps": 1, "sampled_rows": rows });
+        let job = serde_json::json!({ "dataset": "-", "run": "-", "model": {}, "training": training });
         let job: Job = serde_json::from_value(job).unwrap();
         let model = Model::for_job(&job, dataset.meta()).unwrap();
-        let step = |graph| Reference::without_vertices(&dataset, &model, &job)?.train_on(graph, rows);
+        let step = |graph| Replica::new(source, &model, &job)?.step(0, graph);
 
         let mut graph = source.neighbourhood(&Vec::from_iter(0..rows as u32), &[], 0).unwrap();
         let sound = step(graph.clone()).unwrap();
         let labelled = graph.vertices.iter().position(|it| it.split & Vertex::TRAIN != 0).unwrap();
         let entry = labelled * graph.features.len() / rows;
         graph.features[entry] = -graph.features[entry];
-        assert!(!step(graph).is_ok_and(|loss| loss != sound), "a flipped bit passed");
+        let outcomes = (Ok(sound), Ok(step(graph).unwrap()));
+        assert!(agreed("it", outcomes, |it| it.1).unwrap_err().is::<Corrupt>());
     }
 }

@@ -186,7 +186,7 @@ def test_a_random_job_runs_at_the_tightest_cap_as_predicted(lab, seed, precision
         assert max(seen["bytes_between_nodes"]) <= plan["bytes_between_nodes"]
 
 
-def test_guessed_scales_on_many_links_keep_the_bits_and_the_bounds_through_a_crash(lab):
+def test_umpires_on_many_links_keep_the_bits_and_the_bounds_through_a_crash(lab):
     dataset = lab.fresh("dataset")
     lab.stratum("generate", dataset, "--vertices=8000", "--edges=80000", "--features=8")
     cluster = {"nodes": 25, "machines": 3, "memory": "1GB", "link_rate": "100MB/s"}

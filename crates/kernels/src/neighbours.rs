@@ -77,24 +77,13 @@ impl Scale {
     #[inline]
     pub fn for_rounded(self, bits: Bits, degree: u32) -> Self {
         let term_bits = byte_term_bits(degree).max(bits as u32 - 1);
-        let coarser = self.0.saturating_add((TERM_BITS - term_bits) as u8);
-        Self(coarser.min(u8::MAX - 1).max(self.0))
+        self.coarsened(Self((TERM_BITS - term_bits) as u8))
     }
 
-    /// Moves a `sum` from this scale to about what it would be on another, which must hold its terms too. It then
-    /// has no more bits than any sum of those.
-    pub fn convert(self, sum: &mut [i32], to: Self) {
-        let (finer, coarser) =
-            (self.exponent().saturating_sub(to.exponent()), to.exponent().saturating_sub(self.exponent()));
-        vectorized! {
-            if !to.is_finite() || finer.max(coarser) >= i32::BITS {
-                sum.fill(0);
-            } else if coarser > 0 {
-                sum.iter_mut().for_each(|x| *x = (*x >> (coarser - 1)).wrapping_add(1) >> 1);
-            } else {
-                sum.iter_mut().for_each(|x| *x <<= finer);
-            }
-        }
+    /// Coarser by as much as `step` is than the default.
+    #[inline]
+    pub fn coarsened(self, step: Self) -> Self {
+        Self(self.0.saturating_add(step.0).min(u8::MAX - 1).max(self.0))
     }
 
     #[inline]
@@ -514,11 +503,6 @@ pub fn add_to_narrow(sum: &mut [i32], part: &[i32]) {
     vectorized! { add_narrow(sum, part) }
 }
 
-/// Takes one narrow sum from another.
-pub fn take_from_narrow(sum: &mut [i32], part: &[i32]) {
-    vectorized! { sum.iter_mut().zip(part).for_each(|(sum, &x)| *sum = sum.wrapping_sub(x)) }
-}
-
 #[inline(always)]
 fn add_narrow(sum: &mut [i32], part: &[i32]) {
     for (sum, &x) in sum.iter_mut().zip(part) {
@@ -616,33 +600,6 @@ mod tests {
     use super::*;
     use crate::checksum;
     use crate::random::{Stream, test_numbers};
-
-    #[test]
-    fn a_sum_on_any_guess_and_what_it_lacks_take_few_more_bits_than_the_true_sum() {
-        let (width, list) = (64, Vec::from_iter(0..NARROW_TERMS as u32));
-        let (drawn, own) = (test_numbers(5, list.len() * width), Scale::holding(1.0));
-        let bits = |sum: &[i32]| sum.iter().map(|x| 33 - (x ^ x >> 31).leading_zeros()).max().unwrap();
-        let coarser = [0, 1, 2, 3, 24, 25, 26, 32, 40, u8::MAX - 1 - own.0].map(|more| Scale(own.0 + more));
-        for rows in [drawn, vec![2f32.next_down(); list.len() * width]] {
-            let sum = |terms, scale| {
-                let mut sum = vec![0; width];
-                Sources { rows: &rows, list: &list }.sum(&mut sum, 0..terms, scale, None);
-                sum
-            };
-            for (guess, scale) in coarser.into_iter().flat_map(|guess| coarser.map(|scale| (guess, scale))) {
-                for terms in [1, 2, 5, NARROW_TERMS] {
-                    let (mut sent, whole) = (sum(terms, guess), sum(terms, scale));
-                    let (sent_bits, mut rest) = (bits(&sent), whole.clone());
-                    guess.convert(&mut sent, scale);
-                    take_from_narrow(&mut rest, &sent);
-                    // A wide total gets both parts, so neither may have wrapped around.
-                    assert!((0..width).all(|at| sent[at].checked_add(rest[at]) == Some(whole[at])));
-                    let allowed = 2 * most_bits(terms) - most_bits(1) + 3;
-                    assert!(sent_bits + bits(&rest) <= allowed, "{guess:?} {scale:?} {terms}");
-                }
-            }
-        }
-    }
 
     #[test]
     fn every_instruction_set_gives_the_plain_sum() {

@@ -309,7 +309,13 @@ impl Part {
     }
 
     pub fn routes(&self, reversed: bool) -> &Routes {
-        &self.routes[usize::from(reversed) % self.routes.len()]
+        &self.routes[self.way(reversed)]
+    }
+
+    /// Which of its routes those are. A symmetric graph has the same for both directions.
+    #[inline]
+    pub fn way(&self, reversed: bool) -> usize {
+        usize::from(reversed) % self.routes.len()
     }
 
     /// The ranks of a partition's tiles.

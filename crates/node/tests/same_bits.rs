@@ -80,7 +80,12 @@ fn random_plan(
         parked: Vec::new(),
         delta_coding: (partitions + cuts.len()) % 3 < 2,
         uncoded_eighths: [0, 3][partitions % 2],
-        wider_window_bytes: [0, 1, 1, 1][(partitions + layers) % 4] << 20,
+        // Half have one umpire, or with less room several.
+        wider_window_bytes: match (partitions + layers) % 4 {
+            0 => 1 << 20,
+            1 => (40 + 25 * layers as u32) * dataset.meta().vertices as u32 / 2,
+            _ => 0,
+        },
         layers: cuts.windows(2).map(|ends| ends[0]..ends[1]).collect(),
         unsaved_epochs: stratum_plan::MOST_UNSAVED_EPOCHS,
     };

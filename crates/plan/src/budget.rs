@@ -200,8 +200,6 @@ pub struct Layout {
     pub unread_bytes: usize,
     /// What the links that carry most may have beyond that, all together. It counts for both of those.
     pub spare_window_bytes: usize,
-    /// Whether some sums leave on a guess of their scale.
-    pub guesses_scales: bool,
     /// The most scales that any sum has for one vertex.
     pub scales_a_row: usize,
     /// Words for what other partitions' vertices tell of the sums that are made for them.
@@ -352,7 +350,6 @@ impl Demand<'_> {
             scales_a_row: outline.scales_a_row,
             window_bytes: share_of(ALL_WINDOWS_BYTES),
             spare_window_bytes: self.spare_window_bytes(),
-            guesses_scales: self.wider_window_bytes > 0,
             unread_bytes: share_of(if self.tls { ALL_UNREAD_BYTES } else { ALL_WINDOWS_BYTES }),
             told_words: outline.told_words * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
             delta_width,

@@ -32,8 +32,10 @@ const MOST_FRAME_WORDS: usize = 96 << 10;
 /// With more partitions than this, a link's even share of the windows is too small for one that carries much.
 pub const FEW_PARTITIONS: u32 = 24;
 
-/// One of so many pairs of partitions guesses its scales. More only held the true scales up (journal/guessed-scales.md).
-pub const PAIRS_A_GUESSING_PAIR: u32 = 4;
+/// An umpire takes an exponent for every so many bytes of wider windows, up to the most. More than that would take
+/// longer than the packets that they save.
+const WIDER_BYTES_AN_EXPONENT: usize = 32;
+const MOST_UMPIRED_EXPONENTS: usize = 768 << 10;
 
 /// About what a float32 sum's column takes in a frame, in the first epochs.
 pub const PACKED_COLUMN_BYTES: usize = 3;
@@ -88,11 +90,19 @@ pub struct Exchanging {
     pub all_pages: usize,
     /// Words for the totals that a relay passes on, each with a checksum.
     pub held_words: usize,
+    /// The most exponents that a node takes as an umpire for others. With none, each owner finds its own scales.
+    pub umpired_exponents: usize,
 }
 
-/// The room for guessed scales.
-fn guess_bytes(counts: &Counts) -> u64 {
-    heap_bytes(counts.forward.rows_out.max(counts.backward.rows_out))
+fn umpired_exponents(wider_window_bytes: u32) -> usize {
+    (wider_window_bytes as usize / WIDER_BYTES_AN_EXPONENT).min(MOST_UMPIRED_EXPONENTS)
+}
+
+/// For each exponent an umpire keeps a row's number in both directions, and two bytes. It also makes a list of its own.
+fn umpire_bytes(wider_window_bytes: u32, partitions: u64) -> u64 {
+    let exponents = umpired_exponents(wider_window_bytes) as u64;
+    let lists = if exponents > 0 { partitions * (4 * partitions + heap_bytes(64)) } else { 0 };
+    14 * exponents + 2 * lists
 }
 
 impl Exchanging {
@@ -106,12 +116,14 @@ impl Exchanging {
         seconds_a_byte: f64,
     ) -> (u32, u64) {
         let rows = |it: &Counts| it.forward.rows_out.max(it.backward.rows_out) + it.totals()[0];
-        let [rows, guesses] = [rows, guess_bytes].map(|each| counts.iter().map(each).max().unwrap_or(0));
+        let (rows, partitions) = (counts.iter().map(rows).max().unwrap_or(0), counts.len() as u64);
         let wanted = (rows * (PACKED_COLUMN_BYTES * width) as u64)
             .min((WIDER_SECONDS / seconds_a_byte) as u64)
             .clamp(WIDER_BYTES[0], WIDER_BYTES[1]);
-        let bytes = wanted.min(spare_bytes.saturating_sub(guesses) / COPIES_OF_A_WINDOW);
-        if bytes < WIDER_BYTES[0] { (0, 0) } else { (bytes as u32, COPIES_OF_A_WINDOW * bytes + guesses) }
+        let for_windows = spare_bytes.saturating_sub(umpire_bytes(wanted as u32, partitions));
+        let bytes = wanted.min(for_windows / COPIES_OF_A_WINDOW);
+        let memory = COPIES_OF_A_WINDOW * bytes + umpire_bytes(bytes as u32, partitions);
+        if bytes < WIDER_BYTES[0] { (0, 0) } else { (bytes as u32, memory) }
     }
 
     /// The words in a portion, if no exchange of the stage is wider than `width`.
@@ -212,6 +224,7 @@ impl Demand<'_> {
             lane_pages,
             all_pages: pages + lane_pages * racks.most_lanes(),
             held_words: held as usize * (width + 1),
+            umpired_exponents: umpired_exponents(self.wider_window_bytes),
         }
     }
 
@@ -235,7 +248,7 @@ impl Demand<'_> {
             + MOST_LONG_LISTS as u64 * heap_bytes(8 * width)
             + PAGE_NOTE_BYTES * sizes.pages as u64
             + 4 * rows
-            + if self.wider_window_bytes > 0 { guess_bytes(self.counts) } else { 0 }
+            + umpire_bytes(self.wider_window_bytes, partitions)
             + CHUNK_NOTE_BYTES * blocks
             + LINK_NOTE_BYTES * partitions
     }

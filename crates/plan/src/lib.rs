@@ -22,8 +22,7 @@ pub use budget::{
     STACK_BYTES, TLS_LINK_BYTES, Workload, delegated_edge_words,
 };
 pub use exchanging::{
-    CREDITS_A_QUOTA, Exchanging, FEW_PARTITIONS, MOST_LONG_LISTS, PACKED_COLUMN_BYTES, PAIRS_A_GUESSING_PAIR,
-    SENT_GRADIENT_BYTES,
+    CREDITS_A_QUOTA, Exchanging, FEW_PARTITIONS, MOST_LONG_LISTS, PACKED_COLUMN_BYTES, SENT_GRADIENT_BYTES,
 };
 pub use fetching::{BatchSize, Fetching};
 pub use grid::{Cell, Counts, Flow, MOST_UNSAVED_EPOCHS, Plan};

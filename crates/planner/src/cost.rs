@@ -6,12 +6,10 @@ use serde::Serialize;
 use stratum_base::{Stage, progress};
 use stratum_kernels::binned::{BLOCK_SUMS, Block};
 use stratum_kernels::checksum::Seal;
-use stratum_kernels::neighbours::{NARROW_TERMS, most_bits};
 use stratum_kernels::packing::{FLOAT_HEADER_BITS, HEADER_BITS, TRAILER_WORDS};
 use stratum_model::rounding::Harm;
 use stratum_plan::{
-    Counts, Exchanging, FEW_PARTITIONS, HANDOFF_WORDS, PAIRS_A_GUESSING_PAIR, SENT_GRADIENT_BYTES, Stash,
-    in_flight,
+    Counts, Exchanging, FEW_PARTITIONS, HANDOFF_WORDS, SENT_GRADIENT_BYTES, Stash, in_flight,
 };
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
@@ -203,7 +201,7 @@ impl Layout<'_> {
 
     /// The part of that which it hardly ever takes.
     fn rare_bytes(&self, work: &Work, counts: &Counts) -> f64 {
-        self.credit_bytes(work, counts) + self.misguessed_bytes(work, counts)
+        self.credit_bytes(work, counts) + self.umpired_bytes(work, counts)
     }
 
     /// Whether a node has so many real links that each carries only a few frames, and waiting takes longer than sending.
@@ -212,29 +210,20 @@ impl Layout<'_> {
         are_real && self.split.partitions() > FEW_PARTITIONS
     }
 
-    /// The part that it takes if every guessed scale is wrong. A sum of 2<sup>n</sup> terms then has n + 3 more bits
-    /// a column, and a second header.
-    fn misguessed_bytes(&self, work: &Work, counts: &Counts) -> f64 {
+    /// The part that umpires add: scales for the owned rows, a second byte with each exponent of rounded rows, and
+    /// the lists that they are told when the nodes start.
+    fn umpired_bytes(&self, work: &Work, counts: &Counts) -> f64 {
         if !self.has_many_links() || self.split.sizes.racks.relays() {
             return 0.0;
         }
-        let (partitions, width) = (self.split.partitions(), work.widest_exchange.unwrap_or(1));
-        let frames = u64::from(partitions.div_ceil(PAIRS_A_GUESSING_PAIR));
-        let frame_words = Exchanging::frame_words(&self.graph.meta, width, partitions);
-        let each = [counts.forward, counts.backward].into_iter().enumerate().map(|(way, flow)| {
-            let rows = flow.rows_out.max(flow.rows_in);
-            let guessed = rows.min(frames * Exchanging::frame_rows(frame_words, width) as u64) as f64;
-            let beyond_one =
-                |bits: u64, rows: u64| bits.saturating_sub(u64::from(most_bits(1)) * rows) as f64;
-            let of_terms =
-                beyond_one(flow.bits_out, flow.rows_out).max(beyond_one(flow.bits_in, flow.rows_in));
-            let bits =
-                3.0 * guessed + of_terms.min(f64::from(most_bits(NARROW_TERMS) - most_bits(1)) * guessed);
-            (work.summed_words[way] - work.summed_rounded[way]) * bits / 8.0
-                + (work.packed_pieces[way] + work.exchanges[way]) * guessed
-                + work.exchanges[way]
-                    * (2 * frames * (FRAME_OVERHEAD_BYTES + 4 * (TRAILER_WORDS as u64 + 1))) as f64
-        });
+        let (partitions, rows) =
+            (u64::from(self.split.partitions()), counts.tiles * self.graph.meta.tile_rows as u64);
+        let each =
+            [counts.forward, counts.backward].into_iter().zip(work.exchanges).map(|(flow, exchanges)| {
+                let sums = flow.rows_out.max(flow.rows_in);
+                let lists = 4 * (rows + sums) + partitions * (32 + 3 * FRAME_OVERHEAD_BYTES);
+                exchanges * (3 * rows + sums) as f64 + if exchanges > 0.0 { lists as f64 } else { 0.0 }
+            });
         each.sum()
     }
 

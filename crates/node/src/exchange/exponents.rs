@@ -74,15 +74,14 @@ impl Exchange<'_> {
         flow.run(&[other, &[&gather]].concat())?;
         Ok(checksum.total())
     }
-}
 
-impl Exponents<'_, '_> {
-    fn fit(&self, scales: &mut [Scale], owner: Partition, rows: Range<usize>) -> u32 {
-        let (exchange, routes) = (self.exchange, self.exchange.routes());
-        if owner == exchange.part.me {
-            exchange.fit_scales(scales, &routes.local, rows, |row| exchange.terms(List::Local(row)).1)
+    /// Sets `scales` for the terms here of some rows for an `owner`. Returns the sum of their bytes.
+    pub(super) fn fit_rows(&self, scales: &mut [Scale], owner: Partition, rows: Range<usize>) -> u32 {
+        let routes = self.routes();
+        if owner == self.part.me {
+            self.fit_scales(scales, &routes.local, rows, |row| self.terms(List::Local(row)).1)
         } else {
-            exchange.fit_scales(scales, &routes.remote, rows, |list| routes.remote.terms(list))
+            self.fit_scales(scales, &routes.remote, rows, |list| routes.remote.terms(list))
         }
     }
 }
@@ -98,7 +97,7 @@ impl<'s> Reduction for Exponents<'_, 's> {
 
     fn make(&self, _: &mut Workspace, piece: &Piece, lists: Range<usize>, room: &mut [u32]) -> Result<Made> {
         let frame = room_of(room, lists.len() * self.exchange.scales_a_row());
-        let checksum = self.fit(frame, piece.stream.owner, lists);
+        let checksum = self.exchange.fit_rows(frame, piece.stream.owner, lists);
         Ok(Made::plain(frame, checksum))
     }
 
@@ -132,7 +131,7 @@ impl<'s> Reduction for Exponents<'_, 's> {
         for first in rows.clone().step_by(most) {
             let rows = first..rows.end.min(first + most);
             let scales = room_of(room, rows.len() * each);
-            let checksum = self.fit(scales, owner, rows.clone());
+            let checksum = self.exchange.fit_rows(scales, owner, rows.clone());
             lock(chunk).raise(rows, scales);
             ensure_intact(checksum::bytes(scales) == checksum, "the scales of sums over neighbours")?;
         }

@@ -28,9 +28,6 @@ const WHOLE: Position = 1 << 30;
 /// A chunk is finished as soon as it can be, while it is in cache.
 const FINISHING: Position = -2 * WHOLE;
 
-/// Guessed sums go after that, and before all other sums.
-pub(super) const GUESSING: Position = -WHOLE - 1;
-
 /// Work that others wait for goes before that.
 pub(super) const AWAITED: Position = -3 * WHOLE;
 
@@ -58,7 +55,7 @@ pub(super) trait Routing: Sync {
 pub(super) trait Reduction: Sync {
     type Chunk: Send;
 
-    /// Whether it goes before all other work, and its frames before any guessed one.
+    /// Whether it goes before all other work.
     const IS_URGENT: bool = false;
 
     /// The pages that some rows take. It is at most one for each.
@@ -71,9 +68,9 @@ pub(super) trait Reduction: Sync {
         usize::MAX
     }
 
-    /// How many of the first partial results from a partition come twice, since one part is [guessed](super::guesses).
-    fn guessed(&self, _from: Partition) -> usize {
-        0
+    /// Whether all know that an owner has pages for all its rows at once. It then gives no credit.
+    fn has_room(&self, _owner: Partition) -> bool {
+        false
     }
 
     /// How many of some lists for an `owner` a frame has room for.
@@ -221,14 +218,9 @@ impl<'a, R: Reduction> Gather<'a, R> {
                 return None;
             }
             let (rows, chunk_rows) = (routing.rows_for(owner), cut.chunk_rows[side]);
-            let start = rows.start;
             let chunks = Vec::from_iter(rows.clone().step_by(chunk_rows).map(|first| {
                 let rows = first..rows.end.min(first + chunk_rows);
-                let awaited = senders.iter().map(|&from| {
-                    let [before, sums] =
-                        [start..first, rows.clone()].map(|rows| routing.awaited(owner, from, rows).len());
-                    sums + sums.min(reduction.guessed(from).saturating_sub(before))
-                });
+                let awaited = senders.iter().map(|&from| routing.awaited(owner, from, rows.clone()).len());
                 let (lacking, unsent) = ((1 + awaited.sum::<usize>()).into(), rows.len().into());
                 Chunk {
                     lacking,
@@ -242,12 +234,14 @@ impl<'a, R: Reduction> Gather<'a, R> {
             Some(Meeting { owner, rows, chunk_rows, quota, chunks, senders, window })
         };
         let meetings = flow.replicas.partitions().map(meeting).collect();
-        let credit = if cut.quotas.is_some() { 0 } else { usize::MAX };
-        let credits = flow.replicas.partitions().map(|_| Mutex::new(credit)).collect();
+        let has_pages = cut.quotas.is_some();
+        let gives_credit = |owner| has_pages && !reduction.has_room(owner);
+        let credit = |owner| Mutex::new(if gives_credit(owner) { 0 } else { usize::MAX });
+        let credits = flow.replicas.partitions().map(credit).collect();
         let gather = Self { flow, me, routing, reduction, cut, meetings, credits, finished_chunks: 0.into() };
         for (way, stream, items) in streams(flow.replicas, routing).filter(|&(.., items)| items > 0) {
             flow.declare(way, stream, items, gather.due(way, stream, 0));
-            if gather.cut.quotas.is_some() {
+            if gives_credit(stream.owner) {
                 // The link is read at the pace of its sums, since a later credit may be long in coming.
                 let (back, position) = if way == Way::In { (Way::Out, URGENT) } else { (Way::In, LAST) };
                 flow.declare(back, Stream { kind: Kind::Credits, ..stream }, items, position);

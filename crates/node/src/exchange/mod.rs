@@ -1,23 +1,23 @@
-//! A layer's exchange: one exact sum over neighbours, across all of a stage's partitions. It takes the two halves of a
-//! [flow](crate::flow).
+//! A layer's exchange: one exact sum over neighbours, across all of a stage's partitions. It takes two
+//! [flows](crate::flow).
 //!
 //! 1. Owners learn how large their vertices' terms are, wherever those are summed, and choose the scales
 //!    ([`exponents`]). Meanwhile they tell the partitions that sum for them which columns they want ([`wanted`]).
-//!    Some sums may leave already, on [`guesses`] of their scales.
 //! 2. They tell them the scales ([`requests`]). Those answer with integer sums, which owners add up as they arrive
 //!    ([`gather`], [`partial_sums`]). Hubs' finished rows go on to their mirrors ([`totals`]).
 //!
+//! Among many partitions a few [`umpires`] find and tell all scales, and nobody awaits wanted columns in the first flow.
 //! Between racks, each of these may pass through a [relay](stratum_plan::Racks).
 
 mod accumulator;
 mod batch;
 mod exponents;
 mod gather;
-mod guesses;
 mod long_lists;
 mod maximum;
 mod messages;
 mod pages;
+mod panel;
 mod partial_sums;
 mod rack_mirrors;
 #[cfg(test)]
@@ -27,6 +27,7 @@ mod requests;
 mod term_bias;
 mod terms;
 mod totals;
+mod umpires;
 mod wanted;
 
 use std::ops::Range;
@@ -35,6 +36,7 @@ use std::sync::atomic::AtomicU32;
 
 use anyhow::Result;
 use stratum_base::{Partition, lock};
+use stratum_kernels::checksum;
 use stratum_kernels::neighbours::Scale;
 use stratum_model::rounding::TermBias;
 use stratum_model::{Edges, Op, Types};
@@ -42,7 +44,6 @@ use stratum_plan::{Exchanging, Layout};
 
 pub(crate) use self::batch::Batch;
 use self::gather::{Cut, Gather, Routing};
-use self::guesses::{Guesser, Guessing};
 use self::long_lists::{LongLists, Summing};
 pub(crate) use self::messages::{Columns, Messages};
 use self::pages::FreePages;
@@ -52,30 +53,30 @@ pub(crate) use self::references::References;
 use self::requests::{Asked, Told};
 pub(crate) use self::totals::Fused;
 use self::totals::Totals;
+use self::umpires::Umpires;
 use self::wanted::Flips;
 use crate::collective::Replicas;
-use crate::flow::{Delivery, Flow, Kind, Leg, Route};
+use crate::flow::{Delivery, Filling, Flow, Kind, Leg, Route, URGENT};
 use crate::formulas::Formulated;
 use crate::part::Part;
 use crate::reduction::Merging;
 use crate::routes::{Awaited, List, Lists, Routes};
-use crate::seals::{Blocks, Checksum, Checksummed};
+use crate::seals::{Blocks, Checksum, Checksummed, ensure_intact};
 use crate::sums::Sums;
 
 /// Room for the scales of every sum that is made here.
 pub(crate) struct Scales {
     owned: Vec<Scale>,
     remote: Vec<Scale>,
-    guesser: Guesser,
+    umpires: Umpires,
 }
 
 impl Scales {
     pub fn new(part: &Part, layout: &Layout) -> Self {
         let remote = part.routes(false).rows_out().max(part.routes(true).rows_out());
-        let guesser = if layout.guesses_scales { Guesser::new(remote) } else { Guesser::default() };
         let [owned, remote] =
             [part.owned_rows(), remote].map(|rows| vec![Scale::default(); rows * layout.scales_a_row]);
-        Self { owned, remote, guesser }
+        Self { owned, remote, umpires: Umpires::default() }
     }
 }
 
@@ -121,40 +122,48 @@ impl Exchange<'_> {
         told: &mut [f32],
     ) -> Result<()> {
         let (each, words, lists) = (self.scales_a_row(), self.width.div_ceil(32), self.routes().remote.len());
-        let Scales { owned: own, remote, guesser } = scales;
+        let Scales { owned: own, remote, umpires } = scales;
         let (own, remote) = (&mut own[..self.part.owned_rows() * each], &mut remote[..lists * each]);
         let told = bytemuck::cast_slice_mut(&mut told[..self.wanted.map_or(0, |_| lists * words)]);
-        let ([of_wanted, of_remote], workers) = (<[Checksum; 2]>::default(), self.replicas.workers);
-        let (guesses, mut kept) = (&guesser.guess(self, remote)?, self.references.map(lock));
-
-        let of_own = {
+        let ([of_wanted, of_scales], workers) = (<[Checksum; 2]>::default(), self.replicas.workers);
+        let (umpiring, mut kept) = (umpires.of(self)?, self.references.map(lock));
+        {
             let streams = gather::streams(self.replicas, self).chain(self.total_streams());
             let (references, before) = &kept.as_mut().map(|it| it.deal(self, streams)).unwrap_or_default();
-            let (flow, rooms) = (&Flow::new(self.replicas), self.wanted.map(|_| self.by_owner(told, words)));
+            let rooms = self.wanted.map(|_| self.by_owner(told, words));
             let wanted = self.wanted.zip(rooms.as_deref());
-            let (guessing, offer) =
-                (Guessing { guesses, wanted, references, gather: None }, &|owner| guesses.offer(flow, owner));
-            guesses.declare(flow);
-
-            // The wanted columns are many bytes and no work, and the exponents the reverse.
-            let asking = wanted.map(|(owned, rooms)| {
+            let ask = |flow| {
+                let (owned, rooms) = wanted?;
                 let whole = Told { exchange: self, owned, width: words, checksum: &of_wanted };
-                Delivery::new(flow, (Kind::Wanted, Route::Relayed), rooms, Flips { whole, before: *before })
-                    .then(offer)
-            });
-            self.replicas.others().filter(|_| asking.is_none()).for_each(offer);
-            let legs = Vec::from_iter(asking.iter().map(|it| it as &dyn Leg).chain([&guessing as &dyn Leg]));
-            let of_own = self.find_scales(flow, &legs, [own, remote])?;
+                Some(Delivery::new(
+                    flow,
+                    (Kind::Wanted, Route::Relayed),
+                    rooms,
+                    Flips { whole, before: *before },
+                ))
+            };
+            let first = &Flow::new(self.replicas);
+            let own = if let Some(umpiring) = &umpiring {
+                umpiring.find_scales(first)?;
+                Filling::new(&mut *own)
+            } else {
+                // The wanted columns are many bytes and no work, and the exponents the reverse.
+                let asking = ask(first);
+                let legs = Vec::from_iter(asking.iter().map(|it| it as &dyn Leg));
+                of_scales.add(self.find_scales(first, &legs, [own, remote])?);
+                Filling::full(own)
+            };
 
-            flow.turn();
-            let told_scales = &self.by_owner(remote, each);
-            let asked = Asked { exchange: self, own_scales: own, told_scales, wanted };
+            let (flow, mut scales) = (&Flow::new(self.replicas), self.by_owner(remote, each));
+            scales[self.part.me.index()] = own;
+            let (scales, panel) = (&scales, umpiring.as_ref().map(|it| it.panel));
+            let asked = Asked { exchange: self, scales, wanted };
             let (mut pages, mut held) = (lock(&workers.pages), lock(&workers.held_totals));
             let totals = &Totals::new(flow, self, (mirrors, fused), &mut held, references);
             let (long, pages) = (&LongLists::new(self, asked), FreePages::new(&mut pages, self.width));
             let balances = self.replicas.partitions().map(|_| 0.into()).collect();
             let sums =
-                PartialSums { exchange: self, asked, guesses, long, references, totals, pages, balances };
+                PartialSums { exchange: self, asked, panel, long, references, totals, pages, balances };
             let mut owned = owned.runs(self.sizes().chunk_tiles);
             let gather = Gather::new(flow, (self, &sums), sums.cut(), |owner, rows| {
                 sums.chunk(owner, rows, (owner == self.part.me).then(|| owned.next()).flatten())
@@ -163,28 +172,35 @@ impl Exchange<'_> {
                 long.begin_if_asked(flow);
                 gather.look_again(owner);
             };
-            let cargo = Told { exchange: self, owned: own, width: each, checksum: &of_remote };
-            let telling =
-                Delivery::new(flow, (Kind::Rows, Route::Relayed), told_scales, cargo).then(look_again);
+            let (telling, asking): (&dyn Leg, _) = if let Some(umpiring) = &umpiring {
+                (
+                    &umpiring.tell(flow, scales, &of_scales, look_again),
+                    ask(flow).map(|it| it.then(look_again)),
+                )
+            } else {
+                let owned = scales[self.part.me.index()].whole().expect("they were found here");
+                let cargo = Told { exchange: self, owned, width: each, checksum: &of_scales };
+                (&Delivery::new(flow, (Kind::Rows, Route::Relayed), scales, cargo).then(look_again), None)
+            };
             flow.has_work_for(long.tasks());
             long.begin_if_asked(flow);
-            let merging = Merging::new(flow, gradients.take_final(self.replicas)?, gather::AWAITED);
-            let guessing = Guessing { gather: Some(&gather), ..guessing };
-            flow.run(&[&guessing, &telling, &gather, &Summing(long, look_again), totals, &merging])?;
+            // Gradients share a packet with the wanted columns, if those go now.
+            let position = if asking.is_some() { URGENT } else { gather::AWAITED };
+            let merging = Merging::new(flow, gradients.take_final(self.replicas)?, position);
+            let legs = [telling, &gather, &Summing(long, look_again), totals, &merging];
+            flow.run(&Vec::from_iter(legs.into_iter().chain(asking.iter().map(|it| it as &dyn Leg))))?;
             sums.verify()?;
             totals.verify()?;
             self.measure_terms(asked)?;
-            of_own
-        };
+        }
 
-        guesses.verify()?;
+        umpiring.iter().try_for_each(|it| it.verify())?;
         self.compare_digests()?;
         kept.iter_mut().for_each(|it| it.wanted.keep(self));
         Checksummed { values: told, checksum: of_wanted.total() }
             .verify("the columns that neighbours want")?;
-        [(own, of_own), (remote, of_remote.total())].into_iter().try_for_each(|(values, checksum)| {
-            Checksummed { values, checksum }.verify("the scales of sums over neighbours")
-        })
+        let found = checksum::bytes(own).wrapping_add(checksum::bytes(remote));
+        ensure_intact(found == of_scales.total(), "the scales of sums over neighbours")
     }
 
     fn scales_a_row(&self) -> usize {

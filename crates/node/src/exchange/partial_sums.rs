@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 
 use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, Partition, lock, progress};
-use stratum_kernels::neighbours::{self as sums, Finished, Scale, Sources, SweptList};
+use stratum_kernels::neighbours::{self as sums, Finished, Sources, SweptList};
 use stratum_kernels::packing::Packer;
 use stratum_kernels::{checksum, scaled};
 use stratum_wire::Way;
@@ -22,13 +22,13 @@ use super::Exchange;
 use super::accumulator::{Accumulator, ROWS_AHEAD, Total};
 use super::batch::Ahead;
 use super::gather::{Cut, Reduction, Share};
-use super::guesses::{Guesses, references_of};
 use super::long_lists::LongLists;
 use super::pages::FreePages;
+use super::panel::Panel;
 use super::references::{Dealt, Run};
 use super::requests::{Asked, Request, Requests};
 use super::totals::Totals;
-use crate::flow::{Frame, Kind, Made, Piece, Stream};
+use crate::flow::{Frame, Made, Piece};
 use crate::routes::List;
 use crate::seals::{Blocks, ensure_intact};
 use crate::workers::{RowBuffers, Workspace};
@@ -69,7 +69,7 @@ impl Exchange<'_> {
 pub(super) struct PartialSums<'a, 'p, 'o> {
     pub exchange: &'a Exchange<'a>,
     pub asked: Asked<'a>,
-    pub guesses: &'a Guesses<'a>,
+    pub panel: Option<&'a Panel>,
     pub long: &'a LongLists<'a>,
     pub references: &'a Dealt<'a>,
     pub totals: &'a Totals<'a, 'o>,
@@ -133,8 +133,7 @@ impl<'p, 'o> PartialSums<'_, 'p, 'o> {
     }
 
     fn packer<'r>(&self, piece: &Piece, room: &'r mut [u32]) -> (Packer<'r>, Run<'_>) {
-        let guessed = self.guesses.sent_to(piece.stream.owner).len();
-        let references = references_of(self.references, Way::Out, piece, guessed);
+        let references = self.references.take(Way::Out, piece);
         (self.exchange.packer(room, piece.stream.peer).expecting(references.rows), references)
     }
 
@@ -152,28 +151,6 @@ impl<'p, 'o> PartialSums<'_, 'p, 'o> {
         }
         let (lists, terms) = self.exchange.terms(list);
         self.exchange.add_terms(sum, spare, lists, terms, request, ahead)
-    }
-
-    /// Sets `sum` to what a narrow remote list lacks, after it was sent on the scale `guess`. Returns what that adds
-    /// to its checksum, which thus also covers how the owner has converted the first part.
-    fn rest_of_sum(
-        &self,
-        [sum, sent]: [&mut [i32]; 2],
-        list: usize,
-        guess: Scale,
-        requests: &Requests,
-    ) -> i64 {
-        let (request, ahead) = (requests.of(List::Remote(list)), &mut Ahead::new(requests, 0));
-        if request.scales[0] == guess {
-            sum.fill(0);
-            return 0;
-        }
-        let (lists, terms) = self.exchange.terms(List::Remote(list));
-        let whole = self.exchange.narrow_sum(sum, lists, terms, request, ahead);
-        let guessed = self.guesses.sum(sent, list, Request { scales: &[guess], ..request }, ahead);
-        guess.convert(sent, request.scales[0]);
-        sums::take_from_narrow(sum, sent);
-        whole.wrapping_sub(guessed)
     }
 
     fn add_rows(
@@ -301,15 +278,13 @@ impl<'p, 'o> Reduction for PartialSums<'_, 'p, 'o> {
         if self.asked.has_come(owner) { self.long.first_unsummed(owner) } else { 0 }
     }
 
-    fn guessed(&self, from: Partition) -> usize {
-        self.guesses.awaited_from(from)
+    fn has_room(&self, owner: Partition) -> bool {
+        self.panel.is_some_and(|it| it.has_room(owner, !self.exchange.types.result.is_rounded()))
     }
 
-    /// A wide sum takes two rows. A frame ends with the guessed lists.
-    fn frame_lists(&self, owner: Partition, lists: Range<usize>) -> usize {
+    /// A wide sum takes two rows.
+    fn frame_lists(&self, _: Partition, lists: Range<usize>) -> usize {
         let (routes, mut room) = (self.exchange.routes(), self.exchange.frame_rows());
-        let unguessed = self.exchange.lists_of(owner).start + self.guesses.sent_to(owner).len();
-        let lists = if lists.start < unguessed { lists.start..lists.end.min(unguessed) } else { lists };
         let fits = |&list: &usize| {
             room.checked_sub(1 + usize::from(routes.is_wide(list))).map(|left| room = left).is_some()
         };
@@ -331,7 +306,6 @@ impl<'p, 'o> Reduction for PartialSums<'_, 'p, 'o> {
         lists.fetch(due.clone());
         requests.fetch(due.clone());
         let ahead = &mut Ahead::new(requests, lists.span(due.clone()).end);
-        let guesses = self.guesses.sent_to(owner).get(piece.items.clone()).unwrap_or_default();
         let checksum = exchange.each_row(owner, due.clone(), |list| {
             let (terms, request) = (lists.terms(list), requests.of(List::Remote(list)));
             if terms.len() > sums::NARROW_TERMS {
@@ -340,11 +314,7 @@ impl<'p, 'o> Reduction for PartialSums<'_, 'p, 'o> {
                 packer.put_wide(wide, request.wanted);
                 checksum
             } else {
-                let spare = &mut bytemuck::cast_slice_mut(wide)[..exchange.width];
-                let checksum = match guesses.get(list - due.start) {
-                    Some(&guess) => self.rest_of_sum([narrow, spare], list, guess, requests),
-                    None => exchange.narrow_sum(narrow, lists, terms, request, ahead),
-                };
+                let checksum = exchange.narrow_sum(narrow, lists, terms, request, ahead);
                 packer.put(narrow, request.wanted, references.of(list - due.start));
                 checksum
             }
@@ -397,16 +367,13 @@ impl<'p, 'o> Reduction for PartialSums<'_, 'p, 'o> {
     /// A frame is read from its last sum to its first.
     fn add(
         &self,
-        workspace: &mut Workspace,
+        _: &mut Workspace,
         piece: &Piece,
-        mut frame: Frame,
+        frame: Frame,
         shares: &[Share<Self::Chunk>],
     ) -> Result<()> {
-        let (Stream { kind, owner, peer }, spare) =
-            (piece.stream, &mut workspace.buffers.narrow[..self.exchange.width]);
-        let guesses: &[Scale] = frame.head(if kind == Kind::Guessed { piece.items.len() } else { 0 })?;
-        let (requests, (mut frame, checksum)) = (self.asked.by(owner), frame.packed()?);
-        let mut references = references_of(self.references, Way::In, piece, self.guessed(peer));
+        let (owner, (mut frame, checksum)) = (piece.stream.owner, frame.packed()?);
+        let (requests, mut references) = (self.asked.columns_of(owner), self.references.take(Way::In, piece));
         for &Share { chunk, sums, first } in shares.iter().rev() {
             let chunk = &mut *lock(chunk);
             chunk.open(&self.pages, |row| self.is_wide(owner, row))?;
@@ -415,23 +382,9 @@ impl<'p, 'o> Reduction for PartialSums<'_, 'p, 'o> {
             soon.by_ref().take(ROWS_AHEAD).for_each(|sum| chunk.fetch(sum.row() - start));
             for (index, sum) in sums.iter().enumerate().rev() {
                 soon.next().into_iter().for_each(|sum| chunk.fetch(sum.row() - start));
-                let (Request { scales, wanted }, reference) =
-                    (requests.of(self.list(owner, sum.row())), references.of(first + index));
-                let (total, guess) = (chunk.total(sum.row() - start), guesses.get(first + index));
-                if let Some(guess) = guess.filter(|&&guess| guess != scales[0]) {
-                    spare.fill(0);
-                    frame.add_to(spare, wanted, reference);
-                    guess.convert(spare, scales[0]);
-                    match total {
-                        Total::Wide(total) => sums::add_to_wide(total, spare),
-                        Total::Narrow(total) => sums::add_to_narrow(total, spare),
-                    }
-                    continue;
-                }
-                match total {
-                    Total::Wide(total) => {
-                        frame.add_to_wide(total, sum.is_wide() && guess.is_none(), wanted, reference)
-                    }
+                let (wanted, reference) = (requests.wanted(sum.row()), references.of(first + index));
+                match chunk.total(sum.row() - start) {
+                    Total::Wide(total) => frame.add_to_wide(total, sum.is_wide(), wanted, reference),
                     Total::Narrow(total) => frame.add_to(total, wanted, reference),
                 }
             }

@@ -37,21 +37,6 @@ pub(super) struct Requests<'a> {
 }
 
 impl<'a> Requests<'a> {
-    /// The `owner`'s wanted columns must have come.
-    pub fn new(
-        exchange: &Exchange,
-        owner: Partition,
-        scales: &'a [Scale],
-        wanted: WantedColumns<'a>,
-    ) -> Self {
-        let wanted = wanted.map(|(own, told)| match owner == exchange.part.me {
-            true => own,
-            false => told[owner.index()].whole().expect("they have come"),
-        });
-        let (first, words_a_row) = (exchange.rows_for(owner).start, exchange.width.div_ceil(32));
-        Self { first, scales, scales_a_row: exchange.scales_a_row(), wanted, words_a_row }
-    }
-
     /// Asks memory for those of some remote lists.
     pub fn fetch(&self, lists: Range<usize>) {
         let (at, words) = (lists.start - self.first, self.words_a_row);
@@ -63,11 +48,13 @@ impl<'a> Requests<'a> {
 
     #[inline(always)]
     pub fn of(&self, (List::Local(at) | List::Remote(at)): List) -> Request<'a> {
-        let (at, &Self { scales_a_row, words_a_row, .. }) = (at - self.first, self);
-        Request {
-            scales: &self.scales[at * scales_a_row..][..scales_a_row],
-            wanted: self.wanted.map(|bits| &bits[at * words_a_row..][..words_a_row]),
-        }
+        let scales = &self.scales[(at - self.first) * self.scales_a_row..][..self.scales_a_row];
+        Request { scales, wanted: self.wanted(at) }
+    }
+
+    #[inline(always)]
+    pub fn wanted(&self, list: usize) -> Wanted<'a> {
+        self.wanted.map(|bits| &bits[(list - self.first) * self.words_a_row..][..self.words_a_row])
     }
 }
 
@@ -75,23 +62,33 @@ impl<'a> Requests<'a> {
 #[derive(Clone, Copy)]
 pub(super) struct Asked<'a> {
     pub exchange: &'a Exchange<'a>,
-    pub own_scales: &'a [Scale],
     /// By owner.
-    pub told_scales: &'a [Filling<'a, Scale>],
+    pub scales: &'a [Filling<'a, Scale>],
     pub wanted: WantedColumns<'a>,
 }
 
 impl<'a> Asked<'a> {
     pub fn has_come(&self, owner: Partition) -> bool {
-        self.told_scales[owner.index()].whole().is_some()
+        self.scales[owner.index()].whole().is_some()
+            && self.wanted.is_none_or(|(_, told)| told[owner.index()].whole().is_some())
     }
 
     pub fn by(&self, owner: Partition) -> Requests<'a> {
-        let scales = match owner == self.exchange.part.me {
-            true => self.own_scales,
-            false => self.told_scales[owner.index()].whole().expect("they have come"),
-        };
-        Requests::new(self.exchange, owner, scales, self.wanted)
+        Requests {
+            scales: self.scales[owner.index()].whole().expect("they have come"),
+            ..self.columns_of(owner)
+        }
+    }
+
+    /// The same without scales. Others may have theirs from an umpire, and send sums, before this partition has.
+    pub fn columns_of(&self, owner: Partition) -> Requests<'a> {
+        let exchange = self.exchange;
+        let wanted = self.wanted.map(|(own, told)| match owner == exchange.part.me {
+            true => own,
+            false => told[owner.index()].whole().expect("they have come"),
+        });
+        let (first, words_a_row) = (exchange.rows_for(owner).start, exchange.width.div_ceil(32));
+        Requests { first, scales: &[], scales_a_row: exchange.scales_a_row(), wanted, words_a_row }
     }
 }
 

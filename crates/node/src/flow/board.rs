@@ -9,11 +9,10 @@ use stratum_base::timeouts::POLL;
 use stratum_wire::{Incoming, Outgoing, Way};
 
 use super::frame::{MOST_ITEMS, Tag};
-use super::{Kind, Leg, Piece, Position, Stream, Task, URGENT, leg_of};
+use super::{Leg, Piece, Position, Stream, Task, URGENT, leg_of};
 
 /// A frame that is made, in one of the node's buffers.
 pub(super) struct Sealed {
-    pub kind: Kind,
     pub buffer: usize,
     pub bytes: usize,
     pub outgoing: Outgoing,
@@ -123,8 +122,6 @@ pub(super) struct Board {
 
     /// The streams that have items left, and the frames in outboxes.
     on_links: usize,
-    /// Until it turns, how many of those are guessed.
-    ahead: Option<usize>,
     /// The tasks that are posted or running, and the frames that are being taken in.
     in_hand: usize,
     pub has_failed: bool,
@@ -158,7 +155,6 @@ impl Board {
             reads: BTreeSet::new(),
             tasks: BinaryHeap::new(),
             on_links: 0,
-            ahead: Some(0),
             in_hand: 0,
             has_failed: false,
             work_for: 0,
@@ -185,37 +181,19 @@ impl Board {
         if items == 0 || shift == 0 {
             return;
         }
-        let (link, is_guessed) = (&mut self.links[shift], stream.kind == Kind::Guessed);
+        let link = &mut self.links[shift];
         let side = if way == Way::Out { &mut link.out } else { &mut link.incoming };
-        let offered = if way == Way::Out || is_guessed { 0 } else { items };
+        let offered = if way == Way::Out { 0 } else { items };
         if let Some((listed, _)) = side.due().filter(|_| way == Way::In) {
             self.reads.remove(&(listed, shift));
         }
         let at = side.streams.binary_search_by_key(&stream, |it| it.stream).expect_err("it is declared once");
         side.streams.reserve_exact(1);
         side.streams.insert(at, Progress { stream, done: 0, offered, items, position });
-        self.count(stream.kind, 1);
+        self.on_links += 1;
         match way {
             Way::Out => self.work_for += 1,
             Way::In => self.list_reading(shift),
-        }
-    }
-
-    /// Changes how much is on the links.
-    fn count(&mut self, kind: Kind, more: isize) {
-        let ahead = self.ahead.as_mut().filter(|_| kind == Kind::Guessed);
-        ahead.into_iter().chain([&mut self.on_links]).for_each(|it| *it = it.wrapping_add_signed(more));
-    }
-
-    /// Forgets all but the guessed streams, which keep their places in the tags, and lets those be read.
-    pub fn turn(&mut self) {
-        (self.ahead, self.work_for) = (None, self.makes.len());
-        for shift in 0..self.links.len() {
-            let Link { out, incoming, .. } = &mut self.links[shift];
-            out.streams.retain(|it| it.stream.kind == Kind::Guessed);
-            incoming.streams.retain(|it| it.stream.kind == Kind::Guessed);
-            incoming.streams.iter_mut().for_each(|it| it.offered = it.items);
-            self.list_reading(shift);
         }
     }
 
@@ -309,7 +287,7 @@ impl Board {
         let items = leg_of(legs, stream.kind).frame_items(&offered).min(offered.items.len());
         let ((piece, is_last), place) = (out.advance(Way::Out, at, items, legs), out.frames + outbox.len());
         outbox.push_back(None);
-        self.count(stream.kind, isize::from(!is_last));
+        self.on_links += usize::from(!is_last);
         self.list_making(shift);
         let tag = Tag { stream: at, items }.encode(self.number, place);
         Action::Make { piece, tag, place, buffer: self.free_out.pop().expect("there was one") }
@@ -330,7 +308,7 @@ impl Board {
         if is_gone {
             link.outbox.pop_front();
             link.out.frames += 1;
-            self.count(sealed.kind, -1);
+            self.on_links -= 1;
             self.free_out.push(sealed.buffer);
             self.list_pushing(shift);
             self.list_making(shift);
@@ -411,7 +389,7 @@ impl Board {
     }
 
     pub fn is_over(&self) -> bool {
-        self.has_failed || self.on_links + self.in_hand == self.ahead.unwrap_or(0)
+        self.has_failed || self.on_links + self.in_hand == 0
     }
 
     /// The end of the first nap, unless a sleeper will wake by then.

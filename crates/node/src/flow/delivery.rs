@@ -33,6 +33,10 @@ impl<'a, T> Filling<'a, T> {
         }
     }
 
+    pub fn full(items: &'a [T]) -> Self {
+        Self { len: items.len(), open: Mutex::default(), whole: items.into() }
+    }
+
     pub fn whole(&self) -> Option<&'a [T]> {
         self.whole.get().copied()
     }

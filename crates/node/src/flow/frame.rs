@@ -112,14 +112,6 @@ impl<'a> Frame<'a> {
         room_of(self.room, self.bytes)
     }
 
-    /// Takes so many scales or other bytes off the start of a packed one. They are filled up to whole words.
-    pub fn head<T: Pod>(&mut self, len: usize) -> Result<&'a [T]> {
-        let words = (len * size_of::<T>()).div_ceil(size_of::<u32>());
-        self.bytes =
-            self.bytes.checked_sub(words * size_of::<u32>()).context("a packed frame lacks its start")?;
-        Ok(room_of(self.room.split_off_mut(..words).expect("the frame is within it"), len))
-    }
-
     /// The reader of a packed one, and the checksum that it carries.
     pub fn packed(self) -> Result<(Unpacker<'a>, i64)> {
         Unpacker::new(&mut self.room[..self.bytes / size_of::<u32>()]).context("a packed frame lacks its end")

@@ -13,9 +13,6 @@
 //! A receiver never refuses a frame of its present flow, and nothing that a leg does waits for a link. So every frame
 //! that has begun to arrive is taken in, and frees its buffers at both ends. A frame of the next flow stays in its
 //! socket, and nothing that is needed lies behind it.
-//!
-//! So does a [guessed](Kind::Guessed) frame, until its receiver [turns](Flow::turn). All other frames before the turn
-//! are offered from the start and are urgent, so they have their links and the buffers first.
 
 mod board;
 mod delivery;
@@ -45,8 +42,8 @@ use crate::workers::{WAKEFUL, Workspace};
 /// The kinds of legs. A flow has at most one of each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Kind {
-    /// Sums on guessed scales. They alone outlast a flow's [turn](Flow::turn), so they come first.
-    Guessed,
+    /// Exponents for an umpire, or its scales.
+    Umpired,
     /// Rows that are only copied.
     Rows,
     /// The columns that owners want.
@@ -170,8 +167,7 @@ impl<'a> Flow<'a> {
         self.rouse(board);
     }
 
-    /// Returns once every stream has been sent and taken in, and no task is left. Before its [turn](Self::turn) it
-    /// only sends guessed frames while it waits for the rest, and takes in none.
+    /// Returns once every stream has been sent and taken in, and no task is left.
     pub fn run(&self, legs: &[&dyn Leg]) -> Result<()> {
         let Replicas { workers, generation, .. } = self.replicas;
         let threads = lock(&self.board).work_for.clamp(1, workers.threads());
@@ -187,11 +183,6 @@ impl<'a> Flow<'a> {
         outcome?;
         ensure!(legs.iter().all(|leg| leg.is_done()), "an exchange ended with rows left unfinished");
         Ok(())
-    }
-
-    /// Makes a flow that has been run ready for new legs. Its guessed streams go on, and are then awaited too.
-    pub fn turn(&self) {
-        lock(&self.board).turn();
     }
 
     /// Wakes a thread if one is needed.
@@ -253,11 +244,7 @@ impl Thread<'_> {
                         (made.bytes, made.seal(tag, room)?)
                     };
                     after_work()?;
-                    lock(&flow.board).made(
-                        piece.stream.peer,
-                        place,
-                        Sealed { kind: piece.stream.kind, buffer, bytes, outgoing },
-                    );
+                    lock(&flow.board).made(piece.stream.peer, place, Sealed { buffer, bytes, outgoing });
                 }
                 Some(Action::Run(task)) => {
                     let outer = std::mem::replace(&mut self.position, task.position);

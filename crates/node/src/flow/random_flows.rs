@@ -17,7 +17,7 @@ use stratum_plan::{Exchanging, Racks, Stash};
 use stratum_wire::Way;
 
 use super::frame::Tag;
-use super::{Flow, Frame, Kind, Leg, Made, Piece, Position, Stream, Task, Thread, URGENT, room_of};
+use super::{Flow, Frame, Kind, Leg, Made, Piece, Position, Stream, Task, Thread, room_of};
 use crate::collective::Replicas;
 use crate::flipped_bits::{cell_on, listening};
 use crate::generation::{Generation, Reporter};
@@ -94,9 +94,6 @@ struct Random<'a> {
 
 const KINDS: [Kind; 3] = [Kind::Rows, Kind::Partial, Kind::Totals];
 
-/// Those that a flow may have before it turns. The first outlasts that.
-const EARLY_KINDS: [Kind; 2] = [Kind::Guessed, Kind::Wanted];
-
 impl<'a> Random<'a> {
     fn new(flow: &'a Flow<'a>, dice: Dice, is_paced: bool) -> Self {
         let (me, others) = (flow.replicas.mesh.me, || flow.replicas.others());
@@ -104,11 +101,11 @@ impl<'a> Random<'a> {
         Self { flow, dice, is_paced, tasks, arrived: 0.into() }
     }
 
-    /// Declares the streams of some `kinds`, and offers what there is.
-    fn begin(&self, kinds: &[Kind]) {
+    /// Declares the streams, and offers what there is.
+    fn begin(&self) {
         let Self { flow, dice, .. } = *self;
         let (me, others) = (flow.replicas.mesh.me, || flow.replicas.others());
-        for (kind, peer) in kinds.iter().flat_map(|&kind| others().map(move |peer| (kind, peer))) {
+        for (kind, peer) in KINDS.iter().flat_map(|&kind| others().map(move |peer| (kind, peer))) {
             for (way, ends) in [(Way::Out, [me, peer]), (Way::In, [peer, me])] {
                 let stream = Stream { kind, owner: ends[1], peer };
                 flow.declare(
@@ -121,7 +118,7 @@ impl<'a> Random<'a> {
         }
         flow.has_work_for(usize::from(u8::MAX));
         flow.offer(
-            kinds[..2]
+            KINDS[..2]
                 .iter()
                 .flat_map(|&kind| others().map(move |peer| (Stream { kind, owner: peer, peer }, 9))),
         );
@@ -160,7 +157,7 @@ impl<'a> Random<'a> {
 
 impl Leg for Random<'_> {
     fn has(&self, kind: Kind) -> bool {
-        KINDS.contains(&kind) || EARLY_KINDS.contains(&kind)
+        KINDS.contains(&kind)
     }
 
     fn frame_items(&self, offered: &Piece) -> usize {
@@ -198,8 +195,7 @@ impl Leg for Random<'_> {
     }
 
     fn position(&self, _: Way, stream: Stream, item: usize) -> Option<Position> {
-        let due = self.due([item, stream.kind as usize, stream.peer.index()]);
-        Some(if stream.kind == EARLY_KINDS[1] { URGENT } else { due })
+        Some(self.due([item, stream.kind as usize, stream.peer.index()]))
     }
 
     fn run(&self, thread: &mut Thread, Task { numbers: [peer, item, _], .. }: Task) -> Result<()> {
@@ -218,31 +214,10 @@ impl Leg for Random<'_> {
 fn random_flow(replicas: Replicas, dice: Dice, is_paced: bool) -> Result<()> {
     let flow = &Flow::new(replicas);
     let random = Random::new(flow, dice, is_paced);
-    random.begin(&KINDS);
+    random.begin();
     flow.run(&[&random])?;
-    ensure_arrived(&random, &KINDS)
-}
-
-/// The same, but its first half leaves guessed frames in their sockets, where they may hold every buffer.
-fn turning_flow(replicas: Replicas, dice: Dice) -> Result<()> {
-    let flow = &Flow::new(replicas);
-    let random = Random::new(flow, dice, true);
-    random.begin(&EARLY_KINDS);
-    flow.run(&[&random])?;
-    ensure!(random.arrived.load(SeqCst) == due_items(&random, &EARLY_KINDS[1..]), "the first half is wrong");
-    flow.turn();
-    random.begin(&KINDS);
-    flow.run(&[&random])?;
-    ensure_arrived(&random, &[&KINDS[..], &EARLY_KINDS].concat())
-}
-
-fn due_items(&Random { flow: &Flow { replicas, .. }, dice, .. }: &Random, kinds: &[Kind]) -> usize {
-    let items = |from| kinds.iter().map(move |&kind| Random::items(dice, kind, [from, replicas.mesh.me]));
-    replicas.others().flat_map(items).sum()
-}
-
-fn ensure_arrived(random: &Random, kinds: &[Kind]) -> Result<()> {
-    let (found, due) = (random.arrived.load(SeqCst), due_items(random, kinds));
+    let items = |from| KINDS.map(|kind| Random::items(dice, kind, [from, replicas.mesh.me]));
+    let (found, due) = (random.arrived.load(SeqCst), replicas.others().flat_map(items).sum::<usize>());
     ensure!(found == due && *lock(&random.tasks.0) == random.tasks.1, "{found} items of {due} arrived whole");
     Ok(())
 }
@@ -289,16 +264,6 @@ fn random_flows_end_under_random_delays() -> Result<()> {
 #[test]
 fn paced_flows_end_under_random_delays() -> Result<()> {
     under_random_delays(|replicas, dice| random_flow(replicas, dice, true))
-}
-
-#[test]
-fn flows_that_turn_end_under_random_delays() -> Result<()> {
-    under_random_delays(turning_flow)
-}
-
-#[test]
-fn flows_that_turn_end_under_cuts() {
-    under_cuts(Racks::default(), turning_flow);
 }
 
 #[test]

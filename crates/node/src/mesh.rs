@@ -190,8 +190,12 @@ impl Mesh {
             stage.0 > 0 && machine(stage.0 - 1) == machine(stage.0)
         };
         for (other, replica) in (0..).map(Partition).zip(&mesh.replicas) {
-            if let Some(replica) = replica.as_ref().filter(|_| stays(partition) && stays(other)) {
-                replica.link.rest_when_idle();
+            let Some(Peer { link, .. }) = replica else { continue };
+            // Each of many links has so few packets that heartbeats would be a fifth of them.
+            if plan.wider_window_bytes > 0 {
+                link.rest_always();
+            } else if stays(partition) && stays(other) {
+                link.rest_when_idle();
             }
         }
         let channels = Vec::from_iter(mesh.peers().map(|peer| peer.link.clone()));

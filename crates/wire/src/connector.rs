@@ -47,7 +47,7 @@ pub fn keep_connected(
     let mut send_heartbeats_if_due = || {
         if Instant::now() >= next_heartbeat {
             next_heartbeat = Instant::now() + HEARTBEAT;
-            channels.iter().for_each(|channel| lock(&channel.receiver).send_heartbeat());
+            channels.iter().for_each(|channel| lock(&channel.receiver).beat());
         }
         next_heartbeat.saturating_duration_since(Instant::now())
     };

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use common::firewall::{in_a_namespace, shell, with_rule};
 use common::{End, PATIENCE, channel, wait_until};
 use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
+use stratum_wire::Channel;
 
 /// TCP retries 6.5 s into a cut, and then not until 13 s.
 const CUT: Duration = Duration::from_secs(7);
@@ -210,6 +211,15 @@ fn a_mark_fills_one_packet_of_any_size() {
 
 #[test]
 fn a_resting_channel_sends_little_and_still_shows_a_cut() {
+    rests_and_shows_a_cut(Channel::rest_when_idle);
+}
+
+#[test]
+fn so_does_one_that_always_rests() {
+    rests_and_shows_a_cut(Channel::rest_always);
+}
+
+fn rests_and_shows_a_cut(rest: fn(&Channel)) {
     in_a_namespace(|| {
         let ends @ [left, right] = &channel(true);
         let packets_in = |span| {
@@ -220,7 +230,7 @@ fn a_resting_channel_sends_little_and_still_shows_a_cut() {
         left.send(1, b"before").unwrap();
         assert_eq!(right.recv(&mut [0; 6]).unwrap(), (1, 6));
         let awake = packets_in(SILENCE);
-        ends.iter().for_each(|end| end.rest_when_idle());
+        ends.iter().for_each(|end| rest(end));
         assert!(2 * packets_in(SILENCE) < awake);
         assert!(ends.iter().all(|end| end.silent_for() < LATE), "the rest was counted as silence");
         with_rule("drop", || {

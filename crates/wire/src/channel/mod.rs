@@ -18,7 +18,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use stratum_base::timeouts::POLL;
+use stratum_base::timeouts::{HEARTBEAT, POLL, RESTING_HEARTBEAT};
 use stratum_base::{NodeId, lock};
 
 use self::receiver::Receiver;
@@ -96,6 +96,12 @@ impl Channel {
     pub fn rest_when_idle(&self) {
         lock(&self.sender).rests = true;
         lock(&self.receiver).rests = true;
+    }
+
+    /// The same whether it is idle or not. A node's channels take turns, so some still show its loss as soon as ever.
+    pub fn rest_always(&self) {
+        lock(&self.sender).grace = RESTING_HEARTBEAT - HEARTBEAT;
+        lock(&self.receiver).seldom = Some(self.peer.0);
     }
 
     /// The node at the other end.

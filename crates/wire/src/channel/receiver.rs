@@ -24,6 +24,8 @@ pub(crate) struct Receiver {
     pub newest_dial: u64,
     /// Whether most heartbeats that would say nothing new are left out.
     pub rests: bool,
+    /// If most are left out whatever they would say, how many have been due.
+    pub seldom: Option<u32>,
     /// The most memory that the kernel may give to what has come on a connection.
     buffer_bytes: usize,
     /// The last that this end was to say.
@@ -81,7 +83,17 @@ impl Receiver {
         is_new
     }
 
-    pub fn send_heartbeat(&mut self) {
+    /// Sends the heartbeat that is due, unless it is left out.
+    pub fn beat(&mut self) {
+        let period = (RESTING_HEARTBEAT.as_millis() / HEARTBEAT.as_millis()) as u32;
+        self.seldom = self.seldom.map(|beats| (beats + 1) % period);
+        let is_behind = self.sources.back().is_some_and(|it| it.heartbeat.is_some() || it.mark != self.mark);
+        if is_behind || self.seldom.is_none_or(|beats| beats == 0) {
+            self.send_heartbeat();
+        }
+    }
+
+    fn send_heartbeat(&mut self) {
         let is_busy = self.sources.iter().any(|source| source.connection.has_unread());
         let Some(Source { connection, offset, heartbeat, said, mark, rested }) = self.sources.back_mut()
         else {

@@ -35,6 +35,8 @@ pub(crate) struct Sender {
     peer: Peer,
     /// Whether fewer heartbeats are due while all that was sent has been read.
     pub rests: bool,
+    /// How long after a heartbeat its silence begins, as the next ones are left out.
+    pub grace: Duration,
     /// The last that the peer has said.
     pub mark: Mark,
     /// When this end last said one, and the offset up to which bytes were under way then, until those have arrived.
@@ -90,6 +92,7 @@ impl Sender {
             heard: Instant::now(),
             peer: Peer::Undialled,
             rests: false,
+            grace: Duration::ZERO,
             mark: Mark::default(),
             owed: None,
         }
@@ -188,7 +191,7 @@ impl Sender {
         {
             let Some(current) = &mut self.current else { return };
             if offset >= current.due || offset > current.read {
-                self.heard = Instant::now();
+                self.heard = Instant::now() + self.grace;
             }
             if let Some(mark) = std::mem::take(&mut current.payload).first_chunk() {
                 self.mark = *mark;

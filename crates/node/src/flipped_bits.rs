@@ -316,6 +316,30 @@ fn no_bit_that_flips_in_a_threads_hands_changes_the_gradient_unseen() -> Result<
 }
 
 #[test]
+fn no_bit_that_flips_at_an_umpire_changes_the_gradient_unseen() -> Result<()> {
+    for precision in ["float32", "int8"] {
+        let (job, folder) = (format!("kind = 'gcn'\n[training]\nprecision = '{precision}'"), tempfile::tempdir()?);
+        let (mut cell, mut memory) = cell_for(folder.path(), &job, Stash::Keep)?;
+        let right = gradient(&cell, &mut memory);
+        cell.workers.exchanging.umpired_exponents = usize::MAX;
+        assert!(right.is_some() && gradient(&cell, &mut memory) == right);
+
+        let (table, lists) = memory.scales.umpires.buffers();
+        let all = addresses(bytemuck::pod_align_to(table).1);
+        // The first two words of a list say where its rows are.
+        for (word, bit) in [(0, 0), (1, 1), (1, 30), (2, 0), (9, 2), (lists.count() - 1, 20)] {
+            let flip = |memory: &mut Memory| *memory.scales.umpires.buffers().1.nth(word).unwrap() ^= 1 << bit;
+            flip(&mut memory);
+            assert!(gradient(&cell, &mut memory).is_none(), "{job} {word} {bit}");
+            flip(&mut memory);
+        }
+        let [caught, unseen] = flips_at(all, &job, (&cell, &mut memory), 400);
+        assert!(caught > 0 && unseen == 0, "{job}");
+    }
+    Ok(())
+}
+
+#[test]
 fn no_bit_that_flips_in_a_total_before_it_has_become_a_row_changes_the_gradient_unseen() -> Result<()> {
     let mut caught = 0;
     for (width, precision) in [(256, "int8"), (100, "int8"), (100, "float32"), (100, "int16")] {

@@ -68,7 +68,7 @@ use crate::sums::Sums;
 pub(crate) struct Scales {
     owned: Vec<Scale>,
     remote: Vec<Scale>,
-    umpires: Umpires,
+    pub umpires: Umpires,
 }
 
 impl Scales {

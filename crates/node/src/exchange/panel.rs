@@ -165,6 +165,11 @@ impl Panel {
         self.notes[owner.index()].has_room[usize::from(is_in_place)] != 0
     }
 
+    #[cfg(test)]
+    pub fn words(&mut self) -> impl Iterator<Item = &mut u32> {
+        self.lists.iter_mut().flatten()
+    }
+
     pub fn verify(&self) -> Result<()> {
         let own = checksum::words(&self.notes).wrapping_add(checksum::words(&self.groups));
         let found = self.lists.iter().fold(own, |sum, list| sum.wrapping_add(checksum::words(list)));

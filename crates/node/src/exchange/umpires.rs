@@ -24,7 +24,7 @@ const SCALES: &str = "the scales of sums over neighbours";
 
 /// What a node keeps for them.
 #[derive(Default)]
-pub(super) struct Umpires {
+pub(crate) struct Umpires {
     /// For each direction that has routes of its own, with the generation that it is of.
     panels: [Option<(u64, Option<Panel>)>; 2],
     table: Vec<Scale>,
@@ -32,7 +32,7 @@ pub(super) struct Umpires {
 
 impl Umpires {
     /// Those of an exchange, unless owners are to find their own scales. All replicas must call it together.
-    pub fn of<'a>(&'a mut self, exchange: &'a Exchange<'a>) -> Result<Option<Umpiring<'a>>> {
+    pub(super) fn of<'a>(&'a mut self, exchange: &'a Exchange<'a>) -> Result<Option<Umpiring<'a>>> {
         let &Exchange { replicas, part, edges, types, .. } = exchange;
         if exchange.sizes().umpired_exponents == 0 || edges.column_scales || replicas.mesh.racks.relays() {
             return Ok(None);
@@ -55,6 +55,12 @@ impl Umpires {
         self.table.resize(planes * rows, Scale::default());
         let table = Mutex::new(Table { scales: &mut self.table, checksum: 0 });
         Ok(Some(Umpiring { exchange, panel, own, planes, starts, rows, table }))
+    }
+
+    /// The table of the last exchange, and the lists of rows.
+    #[cfg(test)]
+    pub fn buffers(&mut self) -> (&[Scale], impl Iterator<Item = &mut u32>) {
+        (&self.table, self.panels.iter_mut().flatten().flat_map(|(_, it)| it).flat_map(Panel::words))
     }
 }
 
@@ -204,7 +210,7 @@ impl<'a> Umpiring<'a> {
 
     fn raise(&self, piece: &Piece, frame: &[Scale]) {
         let Table { scales, checksum } = &mut *lock(&self.table);
-        for (table, theirs) in scales.chunks_mut(self.rows).zip(frame.chunks(piece.items.len())) {
+        for (table, theirs) in scales.chunks_mut(self.rows.max(1)).zip(frame.chunks(piece.items.len())) {
             let raised = |sum: u32, (row, at): (usize, usize)| sum.wrapping_add(table[row].raise(theirs[at]));
             *checksum = self.places(piece).fold(*checksum, raised);
         }

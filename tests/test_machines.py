@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import psutil
+import pytest
 
 import graphs
 from faults import Underway, await_status, status
@@ -59,12 +60,18 @@ def test_a_lone_machine_that_has_heard_nobody_does_not_say_how_far_the_run_is(la
     assert "not caught up" in export.stderr
 
 
-def test_a_newcomer_takes_the_place_of_a_lost_machine(lab):
-    # Two machines cannot hold three copies. If they could, they would go on alone after the wait.
-    site = Site(lab, replace_after_seconds=5, copies=3)
+@pytest.mark.parametrize("comes", ["during the wait", "after it"])
+def test_a_newcomer_takes_the_place_of_a_lost_machine(lab, comes):
+    # After the wait, two machines go on alone unless they are too few for the copies.
+    is_late = comes == "after it"
+    site = (
+        Site(lab, replace_after_seconds=5, copies=3)
+        if is_late
+        else Site(lab, replace_after_seconds=20)
+    )
     before = len(site.run.events())
     site.destroy("a")
-    site.await_need()
+    site.await_need("There is no spare" if is_late else "")
     assert status(lab, site.run)["state"] == "stalled"
     site.agents["d"] = site.join("d", site.agent_address("c"))
     site.underway.await_recovery(before)

@@ -3,7 +3,6 @@
 //! It is always a change of the plan that the run was issued with, and never of another amendment. So nothing need
 //! remember it: after any fault, all go back to that plan.
 
-use std::cmp::Reverse;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -82,8 +81,7 @@ impl Amendment {
         let thinned = |((partition, ids), &kept): ((Partition, &Vec<u32>), &u64)| {
             let mut ids = ids.clone();
             if ids.len() as u64 > kept {
-                // Among equals, no run of ids is preferred, since a run has one owner.
-                ids.sort_by_cached_key(|&id| (Reverse(index.of(id).len()), id.reverse_bits()));
+                index.rank(&mut ids);
                 ids.truncate(kept as usize);
                 ids.sort_unstable();
             }

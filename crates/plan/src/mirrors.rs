@@ -118,6 +118,12 @@ pub struct MirrorIndex {
 }
 
 impl MirrorIndex {
+    /// Sorts `ids` so that the most widely mirrored come first, which are hubs.
+    pub fn rank(&self, ids: &mut [u32]) {
+        // Among equals, no run of ids is preferred, since a run has one owner.
+        ids.sort_by_cached_key(|&id| (std::cmp::Reverse(self.of(id).len()), id.reverse_bits()));
+    }
+
     /// Those of one vertex, in order.
     #[inline]
     pub fn of(&self, vertex: u32) -> &[Partition] {

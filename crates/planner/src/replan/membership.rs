@@ -3,6 +3,7 @@
 //! An amendment drops the partitions of machines that are gone, and adds partitions for those that have come. All
 //! others stay on their machines with their tiles and mirrors, so little is fetched, and one count replaces a search.
 
+use std::cell::LazyCell;
 use std::cmp::{Reverse, min_by};
 use std::collections::BTreeMap;
 use std::iter::repeat_n;
@@ -56,9 +57,10 @@ pub(super) fn best_plan(search: Search, running: Running, present_seconds: f64) 
     }
     let fresh = || nearest_to_pins(search)?.map(|it| reseated(&search, running, it)).transpose();
     let (rows, mut amended) = (rows(running, offered, grows), None::<Candidate>);
+    let ranked = ranked_mirrors(plan, &rows);
     for &new_share in &NEW_SHARES[..if rows.iter().any(|it| it.was.is_none()) { NEW_SHARES.len() } else { 1 }]
     {
-        match amend(&search, plan, &rows, new_share)? {
+        match amend(&search, plan, &rows, &ranked, new_share)? {
             Some(next) if amended.as_ref().is_some_and(|best| best.score <= next.score) => break,
             next => amended = next.or(amended),
         }
@@ -142,11 +144,12 @@ fn positions(machines: &Resources, offered: &Resources) -> Vec<Option<usize>> {
         .collect()
 }
 
-/// The amendment with these `rows`, if it fits. A new one has `new_share` of the usual size.
+/// The amendment with these `rows` and their `ranked` mirrors, if it fits. A new one has `new_share` of the usual size.
 fn amend<'a>(
     search: &Search<'a>,
     plan: &Plan,
     rows: &[Row],
+    ranked: &[Vec<u32>],
     new_share: f64,
 ) -> Result<Option<Candidate<'a>>> {
     let Search { graph, resources: offered, .. } = *search;
@@ -166,7 +169,10 @@ fn amend<'a>(
     let owners =
         tiles.hand_over(&Vec::from_iter(plan.owners.iter().map(|it| renumbered[it.index()])), &shares);
     let sizes = Sizes::like(&shares).in_racks(&racks);
-    let mirrors = ranked_mirrors(plan, rows, |vertex| owners[graph.meta.tile_of(vertex).index()]);
+    let foreign = |(partition, ids): (Partition, &Vec<u32>)| {
+        Vec::from_iter(ids.iter().copied().filter(|&id| owners[graph.meta.tile_of(id).index()] != partition))
+    };
+    let mirrors = Vec::from_iter((0..).map(Partition).zip(ranked).map(foreign));
 
     let threads =
         |class: &Alike| plan.cells[rows[class.partitions[0]].was.unwrap_or(0) * stages].threads as u32;
@@ -242,28 +248,24 @@ fn shares(plan: &Plan, rows: &[Row], new_share: f64) -> Vec<f64> {
     rows.iter().map(|row| tiles(row) / mean).collect()
 }
 
-/// Each row's listed mirrors, those of the most widely mirrored vertices first. A new row has only such, and as many as
-/// the usual one. None is of a vertex whose `owner` the row now is.
-fn ranked_mirrors(plan: &Plan, rows: &[Row], owner: impl Fn(u32) -> Partition) -> Vec<Vec<u32>> {
-    let mut all = plan.listed.0.concat();
-    if all.is_empty() || rows.len() == 1 {
+/// The mirrors that each row may list, the most widely mirrored first: its own, or for a new row as many of all as the
+/// usual one has.
+fn ranked_mirrors(plan: &Plan, rows: &[Row]) -> Vec<Vec<u32>> {
+    if plan.listed.count() == 0 || rows.len() == 1 {
         return Vec::new();
     }
-    all.sort_unstable();
-    let spreads = Vec::from_iter(all.chunk_by(u32::eq).map(|same| (same[0], same.len())));
-    let usual = median(plan.listed.0.iter().map(|ids| ids.len() as f64)) as usize;
-    let each = (0..).map(Partition).zip(rows).map(|(partition, row)| {
-        let mut ranked = match row.was {
-            Some(was) => plan.listed.0[was]
-                .iter()
-                .map(|id| spreads[spreads.partition_point(|it| it.0 < *id)])
-                .collect(),
-            None => spreads.clone(),
-        };
-        ranked.retain(|&(id, _)| owner(id) != partition);
-        // Among equals, no run of ids is preferred, since a run has one owner.
-        ranked.sort_unstable_by_key(|&(id, spread)| (Reverse(spread), id.reverse_bits()));
-        ranked.into_iter().take(row.was.map_or(usual, |_| usize::MAX)).map(|(id, _)| id).collect()
+    let index = plan.listed.by_vertex();
+    let ranked = |mut ids: Vec<u32>| {
+        index.rank(&mut ids);
+        ids
+    };
+    let hubs = LazyCell::new(|| {
+        let mut all = ranked(plan.listed.0.concat());
+        all.dedup();
+        all.truncate(median(plan.listed.0.iter().map(|ids| ids.len() as f64)) as usize);
+        all
     });
-    each.collect()
+    rows.iter()
+        .map(|row| row.was.map_or_else(|| hubs.clone(), |was| ranked(plan.listed.0[was].clone())))
+        .collect()
 }

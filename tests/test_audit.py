@@ -285,12 +285,28 @@ def test_only_a_change_of_plan_by_choice_excuses_a_restart(tmp_path, before, rea
     assert ("a pause costs only its length" not in found) == is_a_pause
 
 
-@pytest.mark.parametrize("faults", [1, 2, 3])
-def test_only_a_machine_that_was_struck_three_times_may_give_way(tmp_path, faults):
-    earlier = [note | {"id": 10 + at, "time": 0} for at in range(faults - 1) for note in FREEZE]
-    swap = stalled(35, 2, 3) | {"reason": "machine m1 keeps freezing or dying, and is replaced"}
-    found = breaches_of(tmp_path, [STALL, RESUME, swap, resumed(1, 36)], earlier + FREEZE)
-    assert ("no false stall" in found) == (faults < 3)
+@pytest.mark.parametrize(
+    ("faults", "seconds", "every", "later", "may"),
+    [
+        pytest.param(1, 30, 40, 5, False, id="once"),
+        pytest.param(2, 15, 20, 5, False, id="twice"),
+        pytest.param(3, 8, 16, 5, True, id="thrice"),
+        pytest.param(3, 3, 16, 5, False, id="briefly"),
+        pytest.param(5, 8, 300, 5, False, id="rarely"),
+        pytest.param(3, 8, 16, 700, False, id="long ago"),
+    ],
+)
+def test_a_machine_may_give_way_only_by_the_rule(tmp_path, faults, seconds, every, later, may):
+    notes, times = [], [2 + every * at for at in range(faults)]
+    for at, began in enumerate(times):
+        fault, healed, recovered = (note | {"id": at} for note in FREEZE)
+        ends = [healed | {"time": began + seconds}, recovered | {"time": began + seconds + 1}]
+        notes += [fault | {"time": began}, *ends]
+    swap = stalled(times[-1] + seconds + later, 2, 3)
+    swap["reason"] = "machine m1 keeps freezing or dying, and is replaced"
+    saves = [saved(2 + at, began - 0.1) for at, began in enumerate(times)]
+    found = breaches_of(tmp_path, [*saves, swap, resumed(1 + faults, swap["time"] + 1)], notes)
+    assert ("no false stall" not in found) == may
 
 
 @pytest.mark.parametrize(("restarted_at", "is_a_pause"), [(23, True), (21.5, False)])

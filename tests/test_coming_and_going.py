@@ -3,10 +3,13 @@
 import json
 import os
 import signal
+import time
 
+import psutil
 import pytest
 
 import graphs
+from audit.strike import frozen
 from faults import Underway
 from harness import Lab, Run, grid
 from sites import MANUAL
@@ -57,3 +60,22 @@ def test_a_run_shrinks_though_its_commands_cgroup_has_filled_up(lab: Lab):
     agents[0].send_signal(signal.SIGINT)
     underway.wait_for("it to shrink", lambda: job.run.events("replanned"))
     underway.save_more()
+
+
+def test_with_no_spare_a_machine_that_keeps_freezing_gives_way(lab: Lab):
+    tables = grid(3, 1, machines=3, **MANUAL | {"replace_after_seconds": 20})
+    underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **tables))
+    run, agents = underway.run, join(lab, underway.job, underway.train, "abc")
+    underway.save_more()
+    family = psutil.Process(agents[2].pid).children(recursive=True)
+    nodes = [it for it in family if it.pid in underway.pids("node")]
+    for _ in range(3):
+        assert not run.events("replanned")
+        with frozen(nodes):
+            time.sleep(8)
+        underway.save_more()
+    shrunk = underway.wait_for("it to give way", lambda: run.events("replanned"))[0]
+    assert shrunk["reason"] == "machine c keeps freezing or dying, and there is no spare"
+    underway.await_recovery(run.events().index(shrunk))
+    assert set(homes(run)) == set("ab")
+    underway.conclude()

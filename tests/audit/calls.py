@@ -12,8 +12,7 @@ from .backups import CATCH_UP_SECONDS
 from .copies import REPAIR_SECONDS
 from .departures import KEPT
 from .ledgers import LEDGER_SECONDS
-from .pauses import REPLACE_AFTER_SECONDS
-from .record import Fault, Record, read_lines
+from .record import REPLACE_AFTER_SECONDS, Fault, Record, read_lines
 
 SPOILING = ("corrupt_copies", "corrupt_files")
 #: Faults that end all of a machine's processes.

@@ -4,8 +4,8 @@ import re
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .record import Fault, Record
-from .stalls import EPOCHS_THAT_PROVE_RECOVERY, REPLACE_AFTER_SECONDS
+from .record import REPLACE_AFTER_SECONDS, Fault, Record
+from .stalls import EPOCHS_THAT_PROVE_RECOVERY
 
 EXTRA_SECONDS = 3
 #: How far nodes may run ahead of the saving, beyond their staleness.
@@ -28,7 +28,8 @@ def cost_only_their_length(record: Record) -> Iterator[str]:
         if any(fault.began < e["time"] < until for e in record.seen("node_started")):
             yield f"{fault}: a node was started again"
         for move in record.seen("replanned") if not fault.slows else []:
-            if fault.began < move["time"] < fault.over and _is_laid_to(fault, move, saves):
+            is_due = fault.began < move["time"] < fault.over and not record.gives_way(move)
+            if is_due and _is_laid_to(fault, move, saves):
                 yield f"{fault}: it was taken for slowness: {move['reason']}"
         usual = max(record.usual_seconds(), _pace_before(record, fault))
         ended = _lifted(record, fault)

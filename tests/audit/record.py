@@ -64,6 +64,11 @@ from itertools import pairwise
 from pathlib import Path
 from statistics import median
 
+REPLACE_AFTER_SECONDS = 20
+#: A machine is unreliable once so many faults have left it owing that wait. It owes so many waits
+#: at most, and is forgiven one part in so many of the time that passes.
+LEAST_FAULTS, MOST_WAITS, FORGIVEN = 3, 3, 20
+
 
 def read_lines(path: Path) -> list[dict]:
     """The whole lines of a JSON-lines file, or none if there is no such file."""
@@ -153,7 +158,7 @@ class Record:
         machine that gives way. A move that follows a stall is not by choice.
         """
         until = min([fault.over] + [since for since, end in self.rechecks() if end > fault.began])
-        later = (stall for stall in self.events("stalled") if stall["time"] > fault.healed)
+        later = (it for it in self.events("stalled", "replanned") if it["time"] > fault.healed)
         until = min([until] + [stall["time"] for stall in later if self.gives_way(stall)])
         news = self.seen("epoch_saved", "stalled", "resumed", "replanned")
         for before, event in pairwise(e for e in news if fault.began < e["time"] < until):
@@ -162,10 +167,31 @@ class Record:
         return until
 
     def gives_way(self, stall: dict) -> bool:
-        """Whether it tells of replacing a machine that three faults or more have really struck."""
+        """Whether it tells of giving up a machine that the run may call unreliable."""
         named = re.search(r"machine (\S+) keeps freezing or dying", stall["reason"])
-        struck = (f for f in self.faults if named and named[1] in f.machines)
-        return sum(fault.began < stall["time"] for fault in struck) >= 3
+        return bool(named) and self._may_be_unreliable(named[1], stall["time"])
+
+    def _may_be_unreliable(self, machine: str, now: float) -> bool:
+        """The rule of docs/recovery.md, with each fault charged the most that it can have cost.
+
+        That is all from the save before it until it was lifted and the run had saved again.
+        """
+        saves = [event["time"] for event in self.seen("epoch_saved")]
+        plans = [event["time"] for event in self.seen("replanned") if event["time"] < now - 1]
+        lifted = {note["id"]: note["time"] for note in self.notes["lifted"]}
+        most = MOST_WAITS * max(REPLACE_AFTER_SECONDS, self.usual_seconds())
+        debt, faults, is_unreliable, until = 0.0, 0, False, max(plans, default=0.0)
+        for fault in [f for f in self.faults if machine in f.machines and f.began < now]:
+            ended = lifted.get(fault.id, fault.healed)
+            end = min([now, fault.over, *(time for time in saves if time > ended)])
+            if end < until:
+                continue
+            start = max([until, *(time for time in saves if time <= fault.began)])
+            if (debt := debt - max(0, fault.began - until) / FORGIVEN) <= 0:
+                debt, faults, is_unreliable = 0, 0, False
+            debt, faults, until = min(most, debt + end - start), faults + 1, end
+            is_unreliable |= faults >= LEAST_FAULTS and debt >= REPLACE_AFTER_SECONDS
+        return is_unreliable and debt > (now - until) / FORGIVEN
 
     def rechecks(self) -> list[tuple[float, float]]:
         """When the epochs before and after each check by `recompute_every` were saved."""

@@ -4,11 +4,10 @@ import re
 from collections.abc import Iterator
 from itertools import pairwise, takewhile
 
-from .record import Fault, Record
+from .record import REPLACE_AFTER_SECONDS, Fault, Record
 
 REPORT_SECONDS = 10
 #: The least default, which no audited job changes.
-REPLACE_AFTER_SECONDS = 20
 #: A new command first reads its dataset, starts its launcher and plans, which is work that moves.
 #: It gets no such time while a machine is held away.
 STARTING_SECONDS = 30

@@ -388,6 +388,9 @@ pub struct RunState {
     /// The machines that keep freezing or dying, and so give way to spares.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreliable: Vec<Machine>,
+    /// Those of them that have no successor, and cost the run more than their work is worth.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub burdens: Vec<Machine>,
     /// Set if this coordinator has gone back.
     pub rollback: Option<Rollback>,
     /// The latest epoch and the best, if the nodes redo them and the job would not save them.

@@ -700,6 +700,11 @@ impl Monitor {
         self.run.as_ref().filter(|_| self.is_led(SILENCE)).map_or(&[], |run| &run.without_successor)
     }
 
+    /// See [`RunState::burdens`].
+    pub fn burdens(&self) -> &[Machine] {
+        self.run.as_ref().filter(|_| self.is_led(SILENCE)).map_or(&[], |run| &run.burdens)
+    }
+
     /// Whether a machine that was heard `within` so long hears both etcd and the coordinator. Nothing is then saved beyond a cut.
     fn is_led(&self, within: Duration) -> bool {
         let mut heard =

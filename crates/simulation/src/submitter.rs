@@ -183,6 +183,11 @@ impl World {
         self.monitor.without_successor().iter().map(Machine::to_string).collect()
     }
 
+    /// The machines that it would be faster without.
+    pub fn burdens(&self) -> Vec<String> {
+        self.monitor.burdens().iter().map(Machine::to_string).collect()
+    }
+
     /// The machines that have slots in etcd's generation.
     pub fn placed(&self) -> Vec<usize> {
         self.etcd.data.generation.iter().flat_map(|it| &it.placement).map(|it| self.index_of(it)).collect()

@@ -74,16 +74,6 @@ fn a_spare_that_has_given_way_takes_the_slot_of_a_lost_machine_and_not_of_one_li
     Ok(())
 }
 
-/// A known issue. Only a spare is offered such a machine's slot.
-#[test]
-#[should_panic(expected = "no plan is made without it")]
-fn with_no_spare_the_run_does_without_a_machine_that_keeps_freezing() {
-    let mut world = training(0).unwrap();
-    repeat(&mut world, Freeze(5), [8, 16], 6).unwrap();
-    let given_up = [world.without_successor(), world.overdue()].concat();
-    assert!(given_up.contains(&"m5".into()), "no plan is made without it");
-}
-
 /// A known issue. A spare that is late counts as none.
 #[test]
 #[should_panic(expected = "it denies the spare")]
@@ -95,4 +85,18 @@ fn a_stall_does_not_deny_a_spare_that_freezes_as_the_wait_ends() {
     world.run(30 * SECOND).unwrap();
     assert_eq!(world.placed(), [0, 1, 2, 3, 4, 6]);
     assert!(!world.transcript().concat().contains("There is no spare"), "it denies the spare");
+}
+
+#[test]
+fn with_no_spare_a_machine_is_a_burden_only_while_it_costs_more_than_its_share() -> Outcome {
+    for (fault, rhythm, is_burden) in
+        [(Freeze(5), [8, 16], true), (KillNode(5), [0, 18], true), (Freeze(5), [8, 80], false)]
+    {
+        let mut world = training(0)?;
+        repeat(&mut world, fault, rhythm, 6)?;
+        assert_eq!(world.burdens(), ["m5"][..usize::from(is_burden)], "{fault:?} {rhythm:?}");
+        world.run(400 * SECOND)?;
+        assert!(world.burdens().is_empty());
+    }
+    Ok(())
 }

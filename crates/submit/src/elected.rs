@@ -205,6 +205,10 @@ impl Watched for Polled {
         self.run().map_or(&[], |run| &run.without_successor)
     }
 
+    fn burdens(&self) -> &[Machine] {
+        self.run().map_or(&[], |run| &run.burdens)
+    }
+
     fn saved(&self) -> Epoch {
         self.run().and_then(|run| run.saved).unwrap_or(0)
     }

@@ -27,6 +27,8 @@ struct Record {
     /// How often it was given up, and how often while it could be heard.
     losses: u32,
     quarantines: u32,
+    /// See [`Newcomers::bar`].
+    barred_until: Option<Instant>,
     /// If it can be heard now.
     presence: Option<Presence>,
 }
@@ -50,7 +52,9 @@ impl Newcomers {
         for &machine in heard {
             let record = self.0.entry(machine.clone()).or_default();
             let next_review = now + RECONNECT * 2u32.pow(record.losses.min(MOST_DOUBLINGS));
-            record.presence.get_or_insert(Presence { usable_from: now, next_review, reviews: 0 });
+            let usable_from = record.barred_until.map_or(now, |it| it.max(now));
+            let next_review = next_review.max(usable_from);
+            record.presence.get_or_insert(Presence { usable_from, next_review, reviews: 0 });
         }
     }
 
@@ -63,6 +67,14 @@ impl Newcomers {
             let usable_from = now + waited * QUARANTINE.pow(record.quarantines);
             *presence = Presence { usable_from, next_review: usable_from, reviews: 0 };
         }
+    }
+
+    /// Keeps out a machine that keeps failing, for `length` and for longer each time. Its silences show no repair.
+    pub fn bar(&mut self, machine: Machine, length: Duration, now: Instant) {
+        let record = self.0.entry(machine).or_default();
+        (record.barred_until, record.presence) =
+            (Some(now + length * QUARANTINE.pow(record.quarantines)), None);
+        record.quarantines = MOST_POWER.min(record.quarantines + 1);
     }
 
     /// Whether a machine can be heard, and is not in quarantine.
@@ -123,6 +135,17 @@ mod tests {
             assert_eq!(reviews(&mut newcomers, &machine, &mut now, 40)[0], wait);
         }
         assert_eq!(reviews(&mut newcomers, &"b".into(), &mut now, 3), [2]);
+    }
+
+    #[test]
+    fn a_machine_that_kept_failing_stays_out_though_it_falls_silent_again() {
+        let (mut newcomers, machine, mut now) = (Newcomers::default(), Machine::from("a"), Instant::now());
+        for wait in [100, 400] {
+            newcomers.bar(machine.clone(), Duration::from_secs(100), now);
+            assert!(reviews(&mut newcomers, &machine, &mut now, 50).is_empty());
+            newcomers.hear(&[], now);
+            assert_eq!(reviews(&mut newcomers, &machine, &mut now, 400)[0], wait - 50);
+        }
     }
 
     #[test]

@@ -25,6 +25,9 @@ pub trait Watched {
     /// Those that are silent, have a failing disk or have had notice, while there is no spare.
     fn without_successor(&self) -> &[Machine];
 
+    /// Those that keep freezing or dying, and cost more than their work is worth, while there is no spare.
+    fn burdens(&self) -> &[Machine];
+
     /// The latest saved epoch.
     fn saved(&self) -> Epoch;
 
@@ -75,6 +78,10 @@ impl Watched for Session<'_> {
 
     fn without_successor(&self) -> &[Machine] {
         self.monitor.as_ref().map_or(&[], Monitor::without_successor)
+    }
+
+    fn burdens(&self) -> &[Machine] {
+        self.monitor.as_ref().map_or(&[], Monitor::burdens)
     }
 
     fn saved(&self) -> Epoch {

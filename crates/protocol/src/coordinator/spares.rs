@@ -50,6 +50,9 @@ impl Coordinator {
                 self.run.successors.insert(machine.clone(), spare.clone());
             }
         }
+        let is_kept = |it: &&Machine| !self.run.successors.contains_key(it) && self.is_burden(it);
+        self.run.burdens =
+            self.run.placement.iter().filter(|_| is_at_work).filter(is_kept).cloned().collect();
         self.run.without_successor =
             doubtful.into_iter().filter(|it| !self.run.successors.contains_key(it)).collect();
     }

@@ -2,6 +2,7 @@
 //!
 //! Each machine is charged the time that it alone has cost the run, and is slowly forgiven. Once several faults have cost
 //! as much as one that is waited out, it is *unreliable*, and gives its slot to a [successor](super::spares) between two epochs.
+//! With no spare it is a *burden* while it costs a greater share of the time than it does of the work, and the run shrinks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,8 +26,19 @@ struct Debt {
     time: Duration,
     /// Since it was last clear.
     faults: u32,
+    /// All that they have cost, and the time since the first began.
+    cost: Duration,
+    age: Duration,
     is_late: bool,
     is_unreliable: bool,
+}
+
+impl Debt {
+    fn charge(&mut self, time: Duration, is_new: bool) {
+        (self.time, self.cost, self.faults) =
+            (self.time + time, self.cost + time, self.faults + u32::from(is_new));
+        self.age = self.age.max(self.cost);
+    }
 }
 
 #[derive(Debug)]
@@ -58,6 +70,12 @@ impl Coordinator {
         self.debts.of.get(machine).is_some_and(|it| it.is_unreliable)
     }
 
+    /// Whether the others would be faster without a machine.
+    pub(super) fn is_burden(&self, machine: &Machine) -> bool {
+        let slots = self.run.placement.len() as u32;
+        self.debts.of.get(machine).is_some_and(|it| it.is_unreliable && it.cost * slots > it.age)
+    }
+
     /// How long a machine, or a node or disk of its own, has been silent. That of a link may be the other end's fault.
     fn own_silence(&self, machine: &Machine) -> Duration {
         let parts = self.detector.last_heartbeat(machine).into_iter().flat_map(|it| &it.silences);
@@ -82,20 +100,20 @@ impl Coordinator {
             late.clear();
         }
         let Debts { of, at_stake_since, dead, .. } = &mut self.debts;
-        of.iter_mut().for_each(|(machine, debt)| debt.is_late &= late.contains_key(machine));
+        for (machine, debt) in of.iter_mut() {
+            (debt.is_late, debt.age) = (debt.is_late && late.contains_key(machine), debt.age + passed);
+        }
         for (machine, length) in late {
             let debt = of.entry(machine).or_default();
             let is_new = !std::mem::replace(&mut debt.is_late, true);
-            (debt.time, debt.faults) =
-                (debt.time + if is_new { length } else { passed }, debt.faults + u32::from(is_new));
+            debt.charge(if is_new { length } else { passed }, is_new);
         }
         // A death has cost all from the last commit until the nodes run again.
         if matches!(self.run.phase, Phase::Running { .. }) && self.since > *at_stake_since {
             let lost = self.since - std::mem::replace(at_stake_since, self.since);
             let dead = std::mem::take(dead);
             for machine in dead.iter().filter(|_| is_few(dead.len())) {
-                let debt = of.entry(machine.clone()).or_default();
-                (debt.time, debt.faults) = (debt.time + lost, debt.faults + 1);
+                of.entry(machine.clone()).or_default().charge(lost, true);
             }
         }
         of.retain(|_, debt| {

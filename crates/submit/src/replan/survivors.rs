@@ -1,16 +1,16 @@
 //! The plan for the machines that stay, when others are in doubt and there is no spare.
 //!
 //! It is to a run without spares what a successor is to one that has them: made ready as soon as a machine falls silent
-//! or has notice, and used at the moment at which a spare would take the slot.
+//! or has notice, or proves a burden, and used at the moment at which a spare would take the slot.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use stratum_base::timeouts::{HEARTBEAT, LATE, SHRINK_PATIENCE, SILENCE};
-use stratum_protocol::{AssignmentId, Heartbeat, Machine};
+use stratum_protocol::{AssignmentId, Heartbeat, Machine, listed};
 
-use super::{Replanned, Replanner, Search};
+use super::{JUST_SAVED_SECONDS, Replanned, Replanner, SLOW_QUARANTINE, Search, Watch};
 use crate::watched::Watched;
 
 /// How soon a search is repeated, if it found no plan and the machines are still the same.
@@ -29,12 +29,17 @@ pub(super) struct Survivors {
     outcome: Option<(Premise, Instant, Result<Option<Replanned>>)>,
 }
 
+/// A run need not do without these, so one that is to keep its plan does not.
+fn burdens(run: &dyn Watched) -> &[Machine] {
+    if run.assignment().subject.job.plan.replan == Some(false) { &[] } else { run.burdens() }
+}
+
 impl Survivors {
     /// Takes in which machines are in doubt, and tells whether any is.
     pub fn are_needed(&mut self, run: &dyn Watched) -> bool {
         let since = |machine| self.doubtful.get(machine).copied().unwrap_or_else(Instant::now);
-        self.doubtful =
-            run.overdue().iter().chain(run.without_successor()).map(|it| (it.clone(), since(it))).collect();
+        let doubtful = run.overdue().iter().chain(run.without_successor()).chain(burdens(run));
+        self.doubtful = doubtful.map(|it| (it.clone(), since(it))).collect();
         !self.doubtful.is_empty()
     }
 
@@ -43,7 +48,7 @@ impl Survivors {
     }
 
     /// Whether no wait could save any work, or more than the move `costs`.
-    fn is_time(&self, run: &dyn Watched, cost: Duration) -> bool {
+    fn is_time(&self, run: &dyn Watched, cost: Duration, has_just_saved: bool) -> bool {
         let wait = (run.patience() * SHRINK_PATIENCE).min(cost.max(SILENCE));
         let is_given_up =
             |(machine, since): (_, &Instant)| run.overdue().contains(machine) && since.elapsed() >= wait;
@@ -53,6 +58,7 @@ impl Survivors {
             |it: &Heartbeat| it.is_leaving && it.stays_for <= run.saved() && (is_long || it.stays_for > 0);
         let has_finished = |(machine, since): (_, &Instant)| {
             since.elapsed() >= HEARTBEAT && run.heartbeat_of(machine).is_some_and(is_done)
+                || has_just_saved && burdens(run).contains(machine)
         };
         self.doubtful.iter().any(is_given_up) || self.doubtful.iter().all(has_finished)
     }
@@ -71,8 +77,9 @@ impl Replanner {
         let holds = |(of, at, outcome): &(_, Instant, _)| {
             *of == premise && (matches!(outcome, Ok(Some(_))) || at.elapsed() < SEARCH_AGAIN)
         };
+        let has_just_saved = matches!(&self.watch, Watch::Training(it) if it.saved.1.elapsed().as_secs_f64() < JUST_SAVED_SECONDS);
         match self.survivors.outcome.take().filter(holds) {
-            Some((.., Ok(Some(found)))) if self.survivors.is_time(run, found.cost) => {
+            Some((.., Ok(Some(found)))) if self.survivors.is_time(run, found.cost, has_just_saved) => {
                 return Some(self.give_up_doubtful(run, found).into());
             }
             Some(outcome) => {
@@ -93,6 +100,16 @@ impl Replanner {
         lost.retain(|machine, _| run.heartbeat_of(machine).is_none_or(|it| !it.is_leaving));
         if lost.is_empty() {
             found.reason = found.reason.replacen(" gone", " leaving", 1);
+        }
+        let is_burden = |it: &Machine| burdens(run).contains(it) && !run.overdue().contains(it);
+        let burdens = Vec::from_iter(lost.keys().filter(|it| is_burden(it)).cloned());
+        lost.retain(|it, _| !is_burden(it));
+        if lost.is_empty() && !burdens.is_empty() {
+            let told = burdens.iter().map(|it| format!("machine {it} keeps freezing or dying"));
+            found.reason = format!("{}, and there is no spare", listed(told));
+        }
+        for machine in burdens {
+            self.newcomers.bar(machine, SLOW_QUARANTINE * patience, Instant::now());
         }
         for (machine, since) in lost {
             self.newcomers.give_up(machine, patience.max(since.elapsed()), Instant::now());

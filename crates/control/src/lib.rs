@@ -118,6 +118,9 @@ pub struct Carried {
     pub seconds: f64,
     /// What they took of its cores and its disk.
     pub busy_seconds: f64,
+    /// How long they waited for other partitions.
+    #[serde(default)]
+    pub waited_seconds: f64,
     /// How long after each exchange's start its usual link had carried its sums, in the slower direction.
     pub late_seconds: f64,
 }

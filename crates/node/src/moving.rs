@@ -61,15 +61,16 @@ impl Gauge {
         Self { carried, began: Instant::now() }
     }
 
-    /// Adds an epoch's last forward pass, which kept the node busy for so many seconds. All replicas call it together.
+    /// Adds an epoch's last forward pass, which kept the node busy and waiting for so many seconds. All replicas call it together.
     ///
     /// A slow link shows at its other end, so each replica tells the others how late their sums came.
-    pub fn add(&mut self, replicas: Replicas, busy_seconds: f64) -> Result<()> {
+    pub fn add(&mut self, replicas: Replicas, busy_seconds: f64, waited_seconds: f64) -> Result<()> {
         let received = replicas.mesh.take_lateness();
         let sent = replicas.swap(&received)?;
         let carried = &mut self.carried;
         carried.epochs += 1;
         carried.busy_seconds += busy_seconds;
+        carried.waited_seconds += waited_seconds;
         carried.late_seconds += usual(sent).max(usual(received)) as f64 / 1e6;
         carried.seconds = self.began.elapsed().as_secs_f64();
         replicas.generation.reporter.send(&Report::Carried(*carried));

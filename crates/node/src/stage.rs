@@ -363,7 +363,8 @@ impl<'a> Trainer<'a> {
         if let Some(gauge) =
             self.gauge.as_mut().filter(|_| self.cell.optimizer.epoch_of(batch + 1) > run.epoch)
         {
-            gauge.add(self.replicas, self.timeline.seconds_on(&["forward", "disk"]))?;
+            let [busy, waited] = [&["forward", "disk"][..], &["link"]].map(|it| self.timeline.seconds_on(it));
+            gauge.add(self.replicas, busy, waited)?;
             self.timeline.add_wait("link", self.cell.workers.take_link_wait(), batch);
         }
         Ok(())

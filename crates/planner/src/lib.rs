@@ -72,7 +72,7 @@ pub use pool::{memory_bytes, refuse_without_memory};
 pub use prediction::{Bounds, Item, Planned, Prediction, StageSummary};
 pub use prices::Unit;
 pub use probe::{available_memory_bytes, cores_taken_during, free_disk_bytes, link_bytes_towards};
-pub use rebalance::{Balance, Wanted, may_rebalance, shares_of};
+pub use rebalance::{Amended, Balance, Load, Wanted, Work, may_rebalance};
 pub use replan::{Due, Findings, Former, Measured, Move, Relief, Reviews, Running, Spent, Witness, replan};
 pub use resources::{Hardware, Machine, Resources};
 pub use runners_up::RunnerUp;

@@ -470,7 +470,7 @@ impl Candidate<'_> {
     }
 
     /// Each stage's work for a batch.
-    fn works(&self) -> impl Iterator<Item = Work> {
+    pub(crate) fn works(&self) -> impl Iterator<Item = Work> {
         self.cut.stages.iter().map(|stage| self.layout.programs.work(&stage.layers, &stage.stash))
     }
 

@@ -444,6 +444,29 @@ fn survivors_whose_memory_is_full_give_up_mirrors_for_the_new_tiles() {
 }
 
 #[test]
+fn partitions_whose_memory_is_full_take_tiles_evenly_at_the_first_try() {
+    let run = Run::new(ELEVEN, SLOW_LINKS, |it| it.cap_bytes = 175_000_000);
+    let room = run.running(1000).room().unwrap();
+    for share in [0.9, 0.7, 0.5] {
+        let shares = Vec::from_iter((0..11).map(|at| if at == 3 { share } else { (11.0 - share) / 10.0 }));
+        let amended = run.running(1000).amend(&shares, &mut room.clone()).unwrap().expect("it fits");
+        let work = amended.work;
+        assert!(work.iter().zip(shares).all(|(it, share)| (it.share - share).abs() < 0.04), "{work:?}");
+        assert!(work[3].cores < 1.0, "{work:?}");
+    }
+}
+
+#[test]
+fn where_tiles_move_no_plan_drops_a_machine_that_could_be_given_nothing() {
+    let run = Run::new("stages = 1", HARDWARE, |_| ());
+    // A probe that finds other links has the planner search.
+    let link_rates = Some(vec![HARDWARE.link_bytes_per_second / 2.0; 11]);
+    let findings = Findings { link_rates, ..run.epoch(|name| if name == "m3" { 400.0 } else { 10.0 }) };
+    assert_eq!(run.review(&findings, 1000).unwrap().unwrap().planned.plan.partitions(), 10);
+    assert!(run.stays(&Findings { rebalances: true, ..findings }));
+}
+
+#[test]
 fn survivors_that_cannot_hold_the_job_are_refused() {
     let run = Run::new(ELEVEN, HARDWARE, |it| it.cap_bytes = 200_000_000);
     let lost = (1..11).map(|at| format!("m{at}")).collect();

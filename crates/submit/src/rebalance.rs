@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE, STALL_DEADLINE};
 use stratum_base::{NodeId, lock};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::events::Rebalanced;
@@ -20,7 +20,7 @@ use stratum_cluster::process::background;
 use stratum_cluster::run_folder::{PLAN, RunFolder};
 use stratum_control::Carried;
 use stratum_plan::{Amendment, AmendmentId, Plan};
-use stratum_planner::{Balance, Bounds, Relief, Running, Wanted, may_rebalance, shares_of};
+use stratum_planner::{Amended, Balance, Bounds, Load, Relief, Running, Wanted, Work, may_rebalance};
 use stratum_protocol::{AssignmentId, Goal, Machine};
 
 use crate::counting::ClusterGraph;
@@ -50,6 +50,9 @@ pub struct Rebalancer {
     /// The thread ends when its sender goes.
     following: Option<(Subject, Sender<()>)>,
     told: Arc<Mutex<Told>>,
+    /// When its present trouble began, with the saved epoch then, and the last that the user was told of.
+    troubled_since: Option<(Instant, u64)>,
+    complaint: String,
 }
 
 /// An assignment, and the machines that have its nodes.
@@ -65,17 +68,27 @@ struct Told {
     suffices: bool,
     /// See [`Rebalancer::keep`].
     is_held: bool,
+    /// What has last ended the thread's work, unless it has got through a window since.
+    trouble: Option<String>,
 }
 
 impl Rebalancer {
     pub fn new(dataset: Arc<ClusterGraph>, client: Arc<Client>) -> Self {
-        Self { dataset, client, following: None, told: Arc::default() }
+        Self {
+            dataset,
+            client,
+            following: None,
+            told: Arc::default(),
+            troubled_since: None,
+            complaint: String::new(),
+        }
     }
 
     /// Starts or ends the thread, as the run calls for. While it `is_held` no tile moves, since machines that fetch ahead for
     /// another plan would drop what they have fetched.
     pub fn keep(&mut self, run: &dyn Watched, is_held: bool) {
         lock(&self.told).is_held = is_held;
+        self.tell_of_trouble(run);
         let assignment = run.assignment();
         let Assignment { spec, subject, plan, .. } = &*assignment;
         let placement = run.placement();
@@ -97,6 +110,18 @@ impl Rebalancer {
             background("rebalance", move || Follower { dataset, running, agents, told, wanted }.follow());
             (key, sender)
         });
+    }
+
+    /// Every fault ends the thread's work, and is told of as a stall. So only trouble that lasts while the run trains is news.
+    fn tell_of_trouble(&mut self, run: &dyn Watched) {
+        let Some(trouble) = lock(&self.told).trouble.clone() else { return self.troubled_since = None };
+        let (since, saved) = *self.troubled_since.get_or_insert((Instant::now(), run.saved()));
+        if run.saved() <= saved + LASTING_EPOCHS {
+            self.troubled_since = Some((Instant::now(), saved));
+        } else if since.elapsed() > STALL_DEADLINE && trouble != self.complaint {
+            run.complain(format!("no tiles can move from slow machines: {trouble}"));
+            self.complaint = trouble;
+        }
     }
 
     /// The moves that have followed epochs up to the `saved` one, and have not been taken.
@@ -161,7 +186,8 @@ impl Follower {
         };
         while self.rest(HEARTBEAT).is_ok() {
             // The next generation begins with the plan's own shares, whatever has ended this one.
-            _ = self.follow_generation(&mut known);
+            let trouble = self.follow_generation(&mut known).err().map(|error| format!("{error:#}"));
+            lock(&self.told).trouble = trouble;
             if let Some(epochs) = known.moved_for.take() {
                 (known.setbacks, known.room) =
                     (if epochs < LASTING_EPOCHS { known.setbacks + 1 } else { 0 }, None);
@@ -182,11 +208,11 @@ impl Follower {
         }
         since.iter_mut().for_each(rewind);
         lock(&self.told).suffices = true;
-        let (mut owners, mut shares) = (plan.owners.clone(), vec![1.0; plan.counts.len()]);
-        known.balance.moved(&shares, &shares);
+        let (mut owners, mut work) = (plan.owners.clone(), vec![Work::PLANNED; plan.counts.len()]);
+        known.balance.moved(&vec![1.0; work.len()], &work);
         for window in 1u64.. {
             let now = self.await_window(&since)?;
-            let epoch_seconds = self.observe(known, &shares, &since, &now);
+            let epoch_seconds = self.observe(known, &work, &since, &now);
             since = now;
             if lock(&self.told).is_held || window < 1 << known.setbacks.saturating_sub(1).min(MOST_DOUBLINGS)
             {
@@ -198,7 +224,9 @@ impl Follower {
             let lasted =
                 if known.moved_for.is_some() { epoch_seconds.max(since[0].seconds) } else { f64::MAX };
             let horizon = left.min(lasted).min(HORIZON.1.max(HORIZON.0 * epoch_seconds));
-            let Some((wanted, amendment)) = self.next_amendment(known, horizon)? else { continue };
+            let found = self.next_amendment(known, horizon)?;
+            lock(&self.told).trouble = None;
+            let Some((wanted, Amended { amendment, work: next_work, .. })) = found else { continue };
             let next = amendment.owners(plan);
             let tiles = owners.iter().zip(&next).filter(|(was, is)| was != is).count() as u64;
             if tiles > 0 {
@@ -210,47 +238,49 @@ impl Follower {
                 lock(&self.told).moves.push(Rebalanced { epoch, tiles, seconds, shares });
                 since.iter_mut().for_each(rewind);
             }
-            (shares, owners) = (shares_of(plan, &next), next);
-            known.balance.moved(&wanted, &shares);
+            known.balance.moved(&wanted, &next_work);
+            (work, owners) = (next_work, next);
         }
         Ok(())
     }
 
-    /// Takes in the window between two readings, and returns the seconds of an epoch in it.
-    fn observe(&self, known: &mut Knowledge, shares: &[f64], since: &[Carried], now: &[Carried]) -> f64 {
-        let (plan, mut loads) = (&self.running.plan, vec![0.0; shares.len()]);
+    /// Takes in the window between two readings, in which the partitions had this `work`, and returns the seconds of an epoch in it.
+    fn observe(&self, known: &mut Knowledge, work: &[Work], since: &[Carried], now: &[Carried]) -> f64 {
+        let (plan, mut loads) = (&self.running.plan, vec![Load::default(); work.len()]);
         for (node, (then, now)) in (0..).map(NodeId).zip(since.iter().zip(now)) {
             let (epochs, at) = ((now.epochs - then.epochs) as f64, plan.cell_of(node).0.index());
             let busy = (now.busy_seconds - then.busy_seconds) / epochs;
-            loads[at] += busy + (now.late_seconds - then.late_seconds) / epochs;
-            if shares[at] > 0.0 {
-                known.busy_at_whole[node.index()] = busy / shares[at];
+            loads[at].busy += busy;
+            loads[at].waited += (now.waited_seconds - then.waited_seconds) / epochs;
+            loads[at].late += (now.late_seconds - then.late_seconds) / epochs;
+            if work[at].share > 0.0 {
+                known.busy_at_whole[node.index()] = busy / work[at].cores;
             }
         }
         let (then, now) = (since[plan.layers.len() - 1], now[plan.layers.len() - 1]);
         known.balance.observe(&loads, now.seconds - then.seconds);
         known.moved_for.iter_mut().for_each(|epochs| *epochs += now.epochs - then.epochs);
-        self.tell_relief(known, shares);
+        self.tell_relief(known, work);
         // The first reading after a move comes after half an epoch.
         (now.seconds - then.seconds)
             / ((now.epochs - then.epochs) as f64 - if then.epochs == 0 { 0.5 } else { 0.0 })
     }
 
-    fn tell_relief(&self, known: &Knowledge, shares: &[f64]) {
+    fn tell_relief(&self, known: &Knowledge, work: &[Work]) {
         let (Assignment { plan, resources, .. }, mut busy) = (&self.running, [vec![], vec![]]);
         busy.iter_mut().for_each(|it| it.resize(resources.machines.len(), 0.0));
         for ((node, cell), whole) in (0..).map(NodeId).zip(&plan.cells).zip(&known.busy_at_whole) {
             busy[0][cell.machine as usize] += whole;
-            busy[1][cell.machine as usize] += whole * shares[plan.cell_of(node).0.index()];
+            busy[1][cell.machine as usize] += whole * work[plan.cell_of(node).0.index()].cores;
         }
         let all: f64 = busy[1].iter().sum();
         let relief =
             Relief { stretch: known.balance.relief(), work: busy[0].iter().map(|it| it / all).collect() };
-        lock(&self.told).relief = Some(relief).filter(|_| shares.iter().any(|&share| share != 1.0));
+        lock(&self.told).relief = Some(relief).filter(|_| work.iter().any(|it| it.share != 1.0));
     }
 
     /// The shares that repay their move within so many seconds, and the amendment for them.
-    fn next_amendment(&self, known: &mut Knowledge, horizon: f64) -> Result<Option<(Vec<f64>, Amendment)>> {
+    fn next_amendment(&self, known: &mut Knowledge, horizon: f64) -> Result<Option<(Vec<f64>, Amended)>> {
         // A run that needs no move is spared the pricing of its room.
         if known.room.is_none() && known.balance.wanted(&vec![2.0; self.running.plan.counts.len()]).is_none()
         {
@@ -258,16 +288,19 @@ impl Follower {
         }
         let room = match &mut known.room {
             Some(room) => room,
-            unknown => unknown.insert(self.running().room()?),
+            unknown => {
+                known.balance.bytes_seconds = self.running().bytes_seconds()?;
+                unknown.insert(self.running().room()?)
+            }
         };
         lock(&self.told).suffices = !known.balance.is_cramped(room);
         for _ in 0..TRIES {
             let wanted = known.balance.wanted(room).filter(|it| it.gain * horizon >= known.pause_seconds);
             let Some(Wanted { shares, .. }) = wanted else { break };
-            if let Some((amendment, bounds)) = self.running().amend(&shares, room)? {
+            if let Some(amended @ Amended { bounds, .. }) = self.running().amend(&shares, room)? {
                 let told = &mut lock(&self.told).bounds;
                 *told = (told.0.max(bounds), told.1 || told.0.max(bounds) != told.0);
-                return Ok(Some((shares, amendment)));
+                return Ok(Some((shares, amended)));
             }
         }
         Ok(None)
@@ -400,5 +433,6 @@ pub fn raise_bounds(folder: &RunFolder, bounds: Bounds) -> Result<()> {
 
 /// Makes a reading what it was when its count began.
 fn rewind(reading: &mut Carried) {
-    *reading = Carried { epochs: 0, seconds: 0.0, busy_seconds: 0.0, late_seconds: 0.0, ..*reading };
+    let Carried { generation, amendment, after_epoch, pause_seconds, .. } = *reading;
+    *reading = Carried { generation, amendment, after_epoch, pause_seconds, ..Carried::default() };
 }

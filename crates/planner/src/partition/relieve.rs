@@ -4,9 +4,6 @@ use stratum_base::{Partition, progress};
 
 use super::{ROWS, TileGraph};
 
-/// A partition takes up to this many times its share, if that keeps a community whole.
-const SLACK: f64 = 1.06;
-
 /// `owners`, changed so that each partition has about its `share` of the rows that it has now, and none more than its `room`.
 pub(super) fn relieve(
     graph: &TileGraph,
@@ -48,8 +45,8 @@ pub(super) fn relieve(
                 let best =
                     (0..members.len()).max_by(|&a, &b| gains[members[a]].total_cmp(&gains[members[b]]));
                 let (at, member) = best.map(|at| (at, members[at])).expect("it has more than enough");
-                let most = if gains[member] > 0.0 { SLACK * shares[taker] } else { shares[taker] };
-                let is_full = members.len() < before && rows[taker] + size(member) / 2.0 > times(taker, most);
+                let is_full =
+                    members.len() < before && rows[taker] + size(member) / 2.0 > times(taker, shares[taker]);
                 if is_full || rows[taker] + size(member) > times(taker, room[taker]) {
                     break;
                 }

@@ -27,6 +27,7 @@ use trial::{Comparison, LEAST_GAIN, LEAST_RESIZING_GAIN, Terms};
 use crate::candidate::Candidate;
 use crate::page::duration;
 use crate::prediction::Planned;
+use crate::rebalance::MOST_ROOM;
 use crate::resources::{Hardware, Machine, Resources, steady};
 use crate::search::Search;
 use crate::splits::Splits;
@@ -508,11 +509,17 @@ impl Choice<'_> {
         }
     }
 
-    /// Whether the rival has the same grid on the same machines.
+    /// Whether moving tiles could do as the rival does: it has the same stages on the same machines, or on so many of
+    /// them that they have the room for the others' tiles. Those can then come back as soon as they recover.
     fn only_resizes(&self) -> bool {
         let (Running { plan, resources, .. }, rival) = (self.running, &self.planned.plan);
         let names = |plan, resources| BTreeSet::from_iter(in_use(plan, resources).map(|it| &it.name));
-        grid(plan) == grid(rival) && names(plan, resources) == names(rival, &self.offered)
+        let (ours, theirs) = (names(plan, resources), names(rival, &self.offered));
+        let has_like_machines = plan.cells.len() * theirs.len() == rival.cells.len() * ours.len();
+        (plan.stages(), plan.delta_coding) == (rival.stages(), rival.delta_coding)
+            && has_like_machines
+            && theirs.is_subset(&ours)
+            && MOST_ROOM * theirs.len() as f64 >= ours.len() as f64
     }
 
     fn grows(&self) -> bool {

@@ -19,6 +19,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [silent-faults](silent-faults.md): catching a flipped bit.
 - [recomputing](recomputing.md): checking an epoch by training it again on another plan.
 - [going-on-from-a-run](going-on-from-a-run.md): other settings need a new run, which inherits the old one's state and history.
+- [partners](partners.md): lists of partners are scored by the machines, after the pass and in the nodes' place.
 - [going-on-by-name](going-on-by-name.md): `--like` and `--from` on a graph that has changed, and what a new vertex's moments begin with.
 
 ## Models and Python

@@ -37,7 +37,7 @@ def test_the_study_runs_and_its_partners_are_new_and_of_the_right_complex(lab):
     script = "\n".join(["set -e", *commands])
     said = lab.spawn("bash", "-c", script, env={"PATH": path, "CLONE": str(ROOT)}).finish()
     assert (
-        said.count("keep their order") == 3
+        said.count("keep their order") == 4
         and "890 vertices stay, 30 are new, 10 have gone" in said
     )
     lab.spawn(sys.executable, "-c", "\n".join(EXAMPLE.findall(text)), env=PACKAGE_PATH).finish()

@@ -70,12 +70,16 @@ def test_partners_and_hidden_pairs_come_from_no_forged_dataset(lab):
     dataset = lab.dataset(graphs.linked(types=0))
     run = lab.train(lab.job(dataset, training={"epochs": 1}))
     (asked := lab.fresh("asked")).write_text("0\n")
+    lab.stratum("predict", run, "true.tsv", "--partners", asked)
     command, lease = held_up(lab, asked, "predict", run, "partners.tsv", "--partners", asked)
     with lease:
-        # The command keeps the files that it has opened, and checks and predicts on the true ones.
+        # The command keeps the files that it has opened, and the machines search the true ones.
         shutil.copytree(dataset.rename(forged := lab.fresh("forged")), dataset)
         forge(forged, "labels.bin", bytes(8))
-    assert FORGED in command.finish(2)
+    command.finish()
+    assert (lab.folder / "partners.tsv").read_text() == (lab.folder / "true.tsv").read_text()
+    on_forged = "predict", run, "forged.tsv", "--partners", asked, "--dataset", forged
+    assert FORGED in lab.stratum(*on_forged, code=2).stderr
     assert FORGED in lab.stratum("describe", forged, "--learned-pairs", "pairs", code=2).stderr
 
 

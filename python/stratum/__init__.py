@@ -21,10 +21,11 @@ from stratum.errors import (
 )
 from stratum.events import Epoch, Stall
 from stratum.job import Job, Plan, Training
+from stratum.links import Link
 from stratum.models import GCN, GCNII, SAGE
 from stratum.optim import SGD, SOAP, Adam, AdamW, CosineAnnealingLR, ExponentialLR, Muon, StepLR
 from stratum.parts import Parts
-from stratum.run import Link, Predictions, Run
+from stratum.run import Predictions, Run
 
 __all__ = [
     "GCN",

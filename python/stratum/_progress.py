@@ -12,11 +12,26 @@ from stratum.errors import StopTraining
 from stratum.events import Epoch, Event, EventLog, Stall
 
 _POLL_SECONDS = 0.1
-# An import that ends sooner shows no steps.
+# An import or a search that ends sooner shows nothing.
 _QUIET_SECONDS = 2
 _IMPORT_STEP = re.compile(r"^ *\d+\.\d s  (.*)", re.MULTILINE)
 _LIKENESS = re.compile(r"^like .*\n", re.MULTILINE)
 _CARRYING = re.compile(r"^carrying over: .*", re.MULTILINE)
+_SEARCHED = re.compile(r"^partners: (\d+)/(\d+) questions", re.MULTILINE)
+
+
+def follow_search(*arguments: PathLike, show: bool) -> None:
+    """Runs a `stratum predict` that lists partners, and shows how many questions have theirs."""
+    bar = tqdm(desc="partners", unit=" questions", delay=_QUIET_SECONDS, disable=not show)
+    with bar, Command("predict", *arguments) as command:
+        ended = False
+        while not ended:
+            ended = command.ends_within(_POLL_SECONDS)
+            done = bar.n
+            for counts in _SEARCHED.findall(command.new_lines("progress")):
+                done, bar.total = map(int, counts)
+            bar.update(done - bar.n)
+        command.output()
 
 
 def follow_import(*arguments: PathLike) -> str:

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal
 
 import numpy as np
 import safetensors.numpy
@@ -19,17 +19,17 @@ from numpy.typing import NDArray
 from stratum._command import PathLike, execute, flags
 from stratum._origins import remember
 from stratum._paths import is_url, local, located
+from stratum._progress import follow_search
 from stratum.dataset import Dataset, hidden_pairs
 from stratum.errors import BadInputError, StratumError
 from stratum.events import Epoch, Event, EventLog
+from stratum.links import TAB, Link, read_links
 from stratum.models import built_in
 from stratum.parts import Parts
 
 _ATTEMPTS = 20
 
 Which = int | Literal["latest", "best"]
-# How a tab within an id is written in a file of questions or answers.
-_TAB = "\N{SYMBOL FOR HORIZONTAL TABULATION}"
 # Each is told of the run and the file, whenever weights are exported.
 export_listeners: list[Callable[["Run", PathLike], None]] = []
 
@@ -58,18 +58,18 @@ def _fields(question: Any) -> list[Any]:
     return fields
 
 
+def _asked(folder: str, questions: Iterable[Sequence[str | int]]) -> str:
+    """Writes a file of questions, and returns its path."""
+    rows = map(_fields, [questions] if isinstance(questions, str) else _plain(questions))
+    fields = ([str(it).replace("\t", TAB) for it in row] for row in rows)
+    path = Path(folder, "asked.tsv")
+    path.write_text("".join("\t".join(row) + "\n" for row in fields), "utf-8")
+    return str(path)
+
+
 def kinds_of(operations: dict[str, Any]) -> dict[str, Any]:
     """What a traced module's `operations` add to the description of its dataset."""
     return {name: it for name, it in operations.items() if name == "kinds"}
-
-
-class Link(NamedTuple):
-    """A pair that a model proposes, by the user's ids."""
-
-    source: str
-    target: str
-    type: str | None
-    score: float
 
 
 @dataclass(frozen=True)
@@ -306,27 +306,70 @@ class Run:
         self, pairs: Iterable[Sequence[str | int]], epoch: Which = "latest"
     ) -> NDArray[np.float32]:
         """The score of each `(source, target)` or `(source, target, type)`, by the user's ids."""
-        return np.array([line[-1] for line in self._ask("pairs", pairs, epoch)], np.float32)
+        with self._scratch() as folder:
+            given = {"pairs": _asked(folder, pairs), "dataset": located(self.dataset)}
+            out = Path(folder, "answers.tsv")
+            execute("predict", self.path, out, *self._choose(epoch), *flags(given))
+            return np.array([it.score for it in read_links(out)], np.float32)
 
     def partners(
-        self, queries: Iterable[Sequence[str | int]], top: int = 10, epoch: Which = "latest"
+        self,
+        queries: Iterable[Sequence[str | int]] | None = None,
+        top: int = 10,
+        epoch: Which = "latest",
+        *,
+        of: str | int | None = None,
+        among: str | int | None = None,
+        new_graph: PathLike | None = None,
+        progress: bool = True,
     ) -> list[Link]:
-        """For each `(vertex,)` or `(vertex, type)`, the best pairs that the dataset lacks."""
-        lines = self._ask("partners", queries, epoch, top=top)
-        return [Link(a, b, next(iter(kind), None), float(score)) for a, b, *kind, score in lines]
+        """For each `(vertex,)` or `(vertex, type)`, the best pairs that the dataset lacks.
 
-    def _ask(
-        self, what: str, lines: Iterable[Sequence[str | int]], epoch: Which, **options: int
-    ) -> list[list[str]]:
+        In place of `queries`, `of` asks about every vertex of one kind, for each type that the kind
+        has. `among` lists only partners of that kind. They are scored on the cluster, in the run's
+        dataset or in a `new_graph`.
+        """
         with self._scratch() as folder:
-            asked, out = Path(folder, f"{what}.tsv"), Path(folder, "answers.tsv")
-            rows = map(_fields, [lines] if isinstance(lines, str) else _plain(lines))
-            fields = ([str(it).replace("\t", _TAB) for it in row] for row in rows)
-            asked.write_text("".join("\t".join(row) + "\n" for row in fields), "utf-8")
-            given = {what: os.fspath(asked), "dataset": os.fspath(self.dataset), **options}
-            execute("predict", self.path, out, *self._choose(epoch), *flags(given))
-            answers = out.read_text("utf-8").split("\n")[:-1]
-            return [[it.replace(_TAB, "\t") for it in line.split("\t")] for line in answers]
+            options = self._wanted(folder, queries, top, epoch, of, among, new_graph)
+            follow_search(self.path, out := Path(folder, "answers.tsv"), *options, show=progress)
+            return read_links(out)
+
+    def partners_parts(
+        self,
+        location: PathLike,
+        queries: Iterable[Sequence[str | int]] | None = None,
+        top: int = 10,
+        epoch: Which = "latest",
+        *,
+        of: str | int | None = None,
+        among: str | int | None = None,
+        new_graph: PathLike | None = None,
+        progress: bool = True,
+    ) -> Parts:
+        """Like `partners`, but writes the lists in parts to a new folder or a bucket's prefix."""
+        with self._scratch() as folder:
+            options = self._wanted(folder, queries, top, epoch, of, among, new_graph)
+            options += flags({"parts": os.fspath(location)})
+            follow_search(self.path, *options, show=progress)
+        return Parts(location)
+
+    def _wanted(
+        self,
+        folder: str,
+        queries: Iterable[Sequence[str | int]] | None,
+        top: int,
+        epoch: Which,
+        of: str | int | None,
+        among: str | int | None,
+        new_graph: PathLike | None,
+    ) -> list[str]:
+        if (queries is None) == (of is None):
+            raise BadInputError("give either `queries`, or a kind of vertex as `of`")
+        asked = None if queries is None else _asked(folder, queries)
+        options = {"partners": asked, "partners_of": of, "among": among, "top": top}
+        # The run's own dataset names the decoder's types.
+        options["dataset"] = located(self.dataset) if new_graph else None
+        return [*flags(options), *self._question(False, epoch, new_graph)]
 
     def _scratch(self) -> tempfile.TemporaryDirectory[str]:
         """Beside the run's other files: this host's temporary folder may be small, or in memory."""

@@ -57,6 +57,14 @@ def test_learned_embeddings_come_back_from_the_mirrors_of_more_machines(lab, sit
     assert sum(len(np.load(it)) for it in lab.folder.glob("logits/parts/*.npy")) == 400
 
 
+def test_a_batch_job_lists_the_partners_that_emulated_machines_do(lab, site, job):
+    dataset = str(lab.dataset(graphs.linked()))
+    for each, name in [(job.update(dataset=dataset), "slurm"), (lab.job(dataset), "local")]:
+        lab.stratum("predict", lab.train(each), name, "--partners-of=1", "--among=0")
+    assert (lab.folder / "slurm").read_text() == (lab.folder / "local").read_text() != ""
+    assert not list(job.run.folder.glob("slurm/*.asked"))
+
+
 @pytest.mark.parametrize(("spares", "requeues"), [(0, 1), (1, 0)])
 def test_a_failed_machine_is_replaced(lab, site, job, spares, requeues):
     underway = Underway(lab, job.update(cluster={"spares": spares, "replace_after_seconds": 2}))

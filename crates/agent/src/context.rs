@@ -60,6 +60,8 @@ pub struct AgentContext {
     /// The partitions whose tiles have been found whole in it.
     pub tiles_held: Mutex<BTreeSet<(AssignmentId, Partition)>>,
     pub checks: Checks,
+    /// That of the processes which compute, and so must come after the agent.
+    pub node_niceness: i32,
     /// The machine's folder for this run.
     pub dir: PathBuf,
     /// The folder itself, locked.

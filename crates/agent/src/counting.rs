@@ -17,7 +17,7 @@ pub fn count(
 ) -> Result<Counted> {
     let split: Partitioning = context
         .client
-        .json(planner.map_or_else(|| context.address_of(None), Ok)?, &Query::Partitioning(*split))?;
+        .json(planner.map_or_else(|| context.address_of(None), Ok)?, &Query::Offered(*split))?;
     let edges =
         context.tile_cache.stream(Sources { location, fingerprint, network: context }, split.hub_degree)?;
     let (counter, total) = (Counter::new(edges.dataset(), &split)?, Mutex::<Counted>::default());

@@ -53,14 +53,14 @@ fn a_fetch_that_is_no_longer_wanted_holds_up_no_start() -> Result<()> {
     let (address, (input, inputs)) = (mute.local_addr()?, mpsc::channel());
     let (join, name) = (address.to_string(), Some("a".into()));
     let options = Options { join, credentials, dir, name, emulated: true, ..Options::default() };
-    let (context, _listener, port) = settle(options, input.clone())?;
+    let (context, _listener, port) = settle(options, input.clone(), 0)?;
     let context = Arc::new(context);
     context.update_roster(|roster| roster.meet(&"vanished".into(), Contact::new(address)));
     let own = Manifest { epoch: BASE, weights_sha256: "w".into(), ..Manifest::default() }
         .with_shards(LAYOUT, [(0, Checksum::of(b"rows"))].into());
     context.store.receive(BASE, 0, b"rows")?;
     context.store.keep(&own)?;
-    let mut machine = (Loop::new(NOW, &context, port, &input, 0), inputs);
+    let mut machine = (Loop::new(NOW, &context, port, &input), inputs);
     machine.0.agent.follow(NOW, RunSpec { id: AssignmentId(1), ..RunSpec::default() });
 
     let (share, origins) =

@@ -22,6 +22,7 @@ mod outbox;
 pub mod planner;
 mod probe;
 mod run_log;
+mod searcher;
 mod serve;
 mod shards;
 mod spare_tiles;

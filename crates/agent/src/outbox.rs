@@ -126,6 +126,11 @@ impl Outbox {
         self.dir.join(format!("predictions-{node}"))
     }
 
+    /// A folder for a searcher's request and reply, until it is dropped.
+    pub fn scratch_for_search(&self) -> io::Result<tempfile::TempDir> {
+        disk::scratch_in(&self.dir, "search-")
+    }
+
     pub fn trace_path(&self) -> PathBuf {
         self.dir.with_file_name("trace.jsonl")
     }

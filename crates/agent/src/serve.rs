@@ -61,6 +61,10 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::WritePredictions(node, width, part) => {
             bytes_answer(part.write_predictions(&File::open(context.outbox.predictions_path(node))?, width))
         }
+        Query::Search(task) => match super::searcher::ask(context, task) {
+            Ok(reply) => Ok(Box::new(reply)),
+            Err(error) => bytes_answer(Err(error)),
+        },
         Query::Tiles(request) => bytes_answer(super::tiles::answer(context, &request)),
         Query::Count(task) => {
             bytes_answer(watched(|| Ok(serde_json::to_vec(&super::counting::count(context, &task)?)?)))

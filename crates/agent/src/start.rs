@@ -95,11 +95,10 @@ pub fn run(options: Options, ending: Ending) -> Result<()> {
     // The supervisor's cap is not for the nodes, which may be larger.
     limit_self(Resource::Data, None)?;
     limit_self(Resource::As, Some(CAP_BYTES))?;
-    let node_niceness = take_precedence();
     let (input, inputs) = mpsc::channel();
-    let (context, listener, coordinator_port) = settle(options, input.clone())?;
+    let (context, listener, coordinator_port) = settle(options, input.clone(), take_precedence())?;
     let (context, now) = (Arc::new(context), Time::ZERO);
-    let mut state = Loop::new(now, &context, coordinator_port, &input, node_niceness);
+    let mut state = Loop::new(now, &context, coordinator_port, &input);
     if !context.options.emulated {
         state.take(now, Input::Room(super::probe::room(&context)));
     }
@@ -135,7 +134,6 @@ impl Loop {
         context: &Arc<AgentContext>,
         coordinator_port: Reserved,
         input: &mpsc::Sender<Input>,
-        node_niceness: i32,
     ) -> Self {
         let caller = Caller { name: context.name.clone(), contact: context.contact };
         Self {
@@ -143,9 +141,9 @@ impl Loop {
             agent: Agent::new(now, context.name.clone(), context.contact.started, context.store.recover())
                 .at(disk::location_of(&context.dir))
                 .in_rack(context.options.rack),
-            nodes: Nodes::new(context.clone(), input.clone(), node_niceness),
+            nodes: Nodes::new(context.clone(), input.clone(), context.node_niceness),
             coordinator: CoordinatorProcess::new(coordinator_port, input.clone()),
-            planner: super::PlannerProcess::new(input.clone(), node_niceness),
+            planner: super::PlannerProcess::new(input.clone(), context.node_niceness),
             leader: None,
             renewed: (0, None),
             submitters: Default::default(),
@@ -172,6 +170,7 @@ impl Loop {
 pub(crate) fn settle(
     options: Options,
     input: mpsc::Sender<Input>,
+    node_niceness: i32,
 ) -> Result<(AgentContext, Listener, Reserved)> {
     stratum_base::private::check_not_planted(&options.credentials)?;
     let credentials = Credentials::load(&options.credentials)?;
@@ -221,6 +220,7 @@ pub(crate) fn settle(
         amendments: Mutex::default(),
         amending: Mutex::default(),
         backup: Mutex::default(),
+        node_niceness,
         stale_name,
         is_ousted: false.into(),
         options,

@@ -24,12 +24,10 @@ pub fn prepare(
     assignment: &Arc<Assignment>,
     node: NodeId,
 ) -> Result<(PathBuf, Option<String>)> {
-    let (job, plan) = (&assignment.subject.job, &assignment.plan);
     if are_read_in_place(context, assignment) {
-        let stamp = context.tile_cache.check_in_place(sources(context, assignment))?;
-        return Ok((job.dataset.clone().into(), Some(stamp)));
+        return last_prepared(context, assignment);
     }
-    let shares = shares(assignment);
+    let (plan, shares) = (&assignment.plan, shares(assignment));
     let partition = plan.cell_of(node).0;
     let fill = || context.tile_cache.fill(sources(context, assignment), &shares, partition);
     let (dataset, free_bytes) =
@@ -56,6 +54,15 @@ pub fn prepare(
     held.retain(|(of, partition)| *of > id || (*of == id && own.contains(partition)));
     held.insert((id, partition));
     Ok((folder.to_owned(), None))
+}
+
+/// What [`prepare`] has given the nodes of the last pass. Nothing is fetched or read through.
+pub fn last_prepared(context: &AgentContext, assignment: &Assignment) -> Result<(PathBuf, Option<String>)> {
+    if are_read_in_place(context, assignment) {
+        let stamp = context.tile_cache.check_in_place(sources(context, assignment))?;
+        return Ok((assignment.subject.job.dataset.clone().into(), Some(stamp)));
+    }
+    Ok((context.tile_cache.folder().into(), None))
 }
 
 /// Makes sure of the tiles that some `amendments` give to the machine of `node`, and lets go of those of any others.

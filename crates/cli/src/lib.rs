@@ -7,7 +7,6 @@ mod arguments;
 mod commands;
 mod failure;
 mod kinds;
-mod known;
 mod output;
 mod pairs;
 mod progress;

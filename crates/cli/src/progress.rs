@@ -77,8 +77,17 @@ struct Recent {
     saved: Option<Instant>,
     val_score: Option<f64>,
     printed: Option<Instant>,
-    /// The first sampled step that was told of, and when.
-    first_sampled: Option<(u64, Instant)>,
+    /// The first sampled step, or count of answered questions, that was told of, and when.
+    first_count: Option<(u64, Instant)>,
+}
+
+impl Recent {
+    /// For work that has `done` some of its equal `steps`.
+    fn time_left(&mut self, done: u64, steps: u64) -> String {
+        let (first, began) = *self.first_count.get_or_insert((done, Instant::now()));
+        let left = began.elapsed().as_secs_f64() * (steps - done) as f64 / (done - first) as f64;
+        if first < done && done < steps { format!("  {} left", duration(left)) } else { String::new() }
+    }
 }
 
 impl Progress {
@@ -90,7 +99,7 @@ impl Progress {
             saved: None,
             val_score: None,
             printed: None,
-            first_sampled: None,
+            first_count: None,
         };
         let (bar, (wake, woken)) = (ProgressBar::new(epochs).with_style(style), mpsc::sync_channel(1));
         let has_bar = !bar.is_hidden();
@@ -121,6 +130,7 @@ impl Progress {
         match news {
             News::Note(text) => self.say(&text),
             News::Sampled(steps) => self.sampled(steps),
+            News::Searched(done, total) => self.searched(done, total),
             News::Checked(epoch, took) => lock(&self.recent).forecast.checked(epoch, took.as_secs_f64()),
             News::Planned(prediction) => {
                 lock(&self.recent).forecast.planned(prediction.link_seconds / prediction.epoch_seconds);
@@ -169,17 +179,21 @@ impl Progress {
     pub fn sampled(&self, SampledSteps { step, steps, loss }: SampledSteps) {
         let recent = &mut *lock(&self.recent);
         // After a flipped bit they begin again.
-        recent.first_sampled.take_if(|(first, _)| step <= *first);
-        let (first, began) = *recent.first_sampled.get_or_insert((step, Instant::now()));
-        let left = began.elapsed().as_secs_f64() * (steps - step) as f64 / (step - first) as f64;
-        let left =
-            if first < step && step < steps { format!("  {} left", duration(left)) } else { String::new() };
+        recent.first_count.take_if(|(first, _)| step <= *first);
+        let left = recent.time_left(step, steps);
         self.show_line(
             recent,
             0,
             format!("sampled step {step}/{steps}  loss {loss:.4}{left}"),
             step == steps,
         );
+    }
+
+    /// The Python API knows this line.
+    fn searched(&self, done: usize, total: usize) {
+        let recent = &mut *lock(&self.recent);
+        let left = recent.time_left(done as u64, total as u64);
+        self.show_line(recent, 0, format!("partners: {done}/{total} questions{left}"), done == total);
     }
 
     fn show_line(&self, recent: &mut Recent, epoch: u64, line: String, is_last: bool) {

@@ -2,6 +2,8 @@
 //!
 //! The first line in is a [`Setup`], and the rest are [`Order`]s. The node exits when its stdin closes.
 
+pub mod partners;
+
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;

@@ -30,6 +30,7 @@ mod pool;
 mod reduction;
 mod routes;
 mod seals;
+pub mod searcher;
 mod serve;
 mod shares;
 mod sites;

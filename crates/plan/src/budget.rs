@@ -30,7 +30,7 @@ pub const DISK_BLOCK_BYTES: usize = 4096;
 
 /// The program and its libraries as mapped, the main stack, a few small threads and the allocator's slack.
 /// Nodes run the program that plans, and its size depends on how it was built.
-fn process_bytes() -> u64 {
+pub(crate) fn process_bytes() -> u64 {
     const BESIDE_THE_PROGRAM: u64 = 7 << 20;
     const LEAST: u64 = 36 << 20;
     unsafe extern "C" {

@@ -15,6 +15,7 @@ mod racks;
 mod registers;
 mod room;
 mod schedule;
+mod searching;
 
 pub use amendment::{Amendment, AmendmentId};
 pub use budget::{
@@ -33,4 +34,5 @@ pub use program::{Held, Instruction, Matrices, Place, Program, Routine, Shape, S
 pub use racks::{MOST_LANES, Racks};
 pub use room::Room;
 pub use schedule::{Action, epochs_in_flight, in_flight, schedule};
+pub use searching::{BLOCK_QUESTIONS, STRIP_CANDIDATES, Searching};
 pub use stratum_job::Stash;

@@ -89,10 +89,10 @@ impl ClusterGraph {
         let offered: Arc<[u8]> = serde_json::to_vec(split)?.into();
         let (split, machines) = {
             let mut offer = lock(&self.offer);
-            offer.splits.push(Arc::downgrade(&offered));
+            let number = offer.add(&offered);
             let is_asked = |name: &Machine| offer.in_touch.is_empty() || offer.in_touch.contains(name);
             let asked = offer.directory.roster.contacts().iter().filter(|(name, _)| is_asked(name));
-            (offer.splits.len() - 1, Vec::from_iter(asked.map(|(_, it)| it.address)))
+            (number, Vec::from_iter(asked.map(|(_, it)| it.address)))
         };
         anyhow::ensure!(!machines.is_empty(), "none has joined");
         let (location, fingerprint) = (&self.location, &self.meta().fingerprint);

@@ -54,7 +54,7 @@ pub fn plan_for_agent() -> Result<()> {
     let address = listener.as_ref().map(|it| SocketAddr::new(agent.ip(), it.local_addr().port()));
     let _server = listener.zip(Some(offer.clone())).map(|(listener, offer)| {
         Server::start(listener, drop, move |query| match query {
-            Query::Partitioning(number) => lock(&offer).split(number),
+            Query::Offered(number) => lock(&offer).offered(number),
             _ => Err(ErrorKind::Unsupported.into()),
         })
     });

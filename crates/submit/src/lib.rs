@@ -18,11 +18,13 @@ mod machines;
 mod names;
 mod new_graph;
 mod newcomers;
+mod partners;
 mod parts;
 mod pass;
 mod places;
 mod predict;
 mod probe;
+pub mod questions;
 mod rebalance;
 mod recall;
 mod recompute;
@@ -49,6 +51,7 @@ use stratum_protocol::monitor::Event;
 
 pub use self::elected::plan_for_agent;
 pub use self::machines::check_machines;
+pub use self::partners::{Inquiry, Wanted, Whose};
 pub use self::parts::export_parts;
 pub use self::predict::{Question, open_dataset, predict};
 pub use self::recompute::recompute;
@@ -65,6 +68,8 @@ pub enum News<'a> {
     Planned(&'a Prediction),
     /// The sampled steps have got further.
     Sampled(stratum_cluster::events::SampledSteps),
+    /// So many of so many questions about partners have been answered.
+    Searched(usize, usize),
     /// `recompute_every` has trained an epoch again, which took so long.
     Checked(stratum_protocol::Epoch, std::time::Duration),
     /// Something that has happened to the run.

@@ -3,6 +3,7 @@
 //! ```text
 //! parts/00000.npy        some rows of one table, in the source's order of vertices
 //! parts/00000.ids.txt    their vertices' ids, one a line
+//! parts/00000.tsv        or instead of both, some lists of partners
 //! weights.safetensors    of an export: the parameters that are no tables
 //! parts.json             the epoch, the parts of each table, and each file's hash. It is written last.
 //! ```
@@ -163,6 +164,16 @@ impl Parts {
         parts.try_for_each(|(part, (stem, buffer))| {
             self.add_file(&format!("{stem}.ids.txt"), flush(part, buffer)?)
         })
+    }
+
+    /// Adds a part of a table that is text.
+    pub fn add_lines(&mut self, table: &str, text: &str) -> Result<()> {
+        let name = format!("{}.tsv", self.next.stem());
+        let sha256 = self.filling.write(&name, |add| Ok(add(text.as_bytes())?))?;
+        self.index.sha256.insert(name, sha256);
+        self.index.tables.entry(table.into()).or_default().push(self.next.stem());
+        self.next.number += 1;
+        Ok(())
     }
 
     fn add_file(&mut self, name: &str, mut file: File) -> Result<()> {

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use stratum_archive::{Place, latest_saved};
@@ -25,6 +26,7 @@ use stratum_supply::Need;
 use crate::User;
 use crate::names::check_names;
 use crate::new_graph::{is_traced_by_kind, predict_on};
+use crate::partners::{self, Inquiry, Lists, Sink};
 use crate::parts::Parts;
 use crate::pass::{borrow_machines, find_run};
 use crate::sbatch;
@@ -48,13 +50,15 @@ pub struct Question {
     pub new_graph: Option<String>,
     /// What the tracer knows the run's module by on a graph of that one's size.
     pub signature: Option<String>,
+    /// Set if the result is lists of partners, and not the embeddings that give them.
+    pub partners: Option<Arc<Inquiry>>,
 }
 
-/// A run's dataset, which is at `given` if it has moved, its model, and whether that takes the graph kind by kind.
-pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, stratum_model::Model, bool)> {
+/// A run's dataset, which is at `given` if it has moved, its subject, and whether its model takes the graph kind by kind.
+pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, Subject, bool)> {
     let (dataset, subject) = open_dataset_for(Need::Everything, run, given)?;
     let by_kind = is_traced_by_kind(&RunFolder(run.into()), &subject);
-    Ok((dataset, subject.model, by_kind))
+    Ok((dataset, subject, by_kind))
 }
 
 /// The dataset and the run's subject, with no more of a bucket than a `need`.
@@ -72,14 +76,14 @@ pub(crate) fn open_dataset_for(need: Need, run: &Path, given: Option<String>) ->
 
 /// Writes each vertex's output or embedding, and returns the epoch whose weights gave them.
 pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Result<Epoch> {
-    let Question { epoch, embeddings, in_parts, dataset, new_graph, signature } = question;
+    let Question { epoch, embeddings, in_parts, dataset, new_graph, signature, partners } = question;
     if let Some(location) = new_graph {
         user.check_dataset(&location, &user.open(&location, Need::Tiles(&[], 0))?, None, false)?;
         return predict_on(
             location,
             signature.as_deref(),
             run,
-            Question { epoch, embeddings, in_parts, ..Question::default() },
+            Question { epoch, embeddings, in_parts, partners, ..Question::default() },
             out,
             user,
         );
@@ -89,7 +93,8 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     check_is_no_copy(&folder, &job, &crate::places::noted(&job, &folder))?;
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
     folder.state()?.verdicts(Some(&assignment)).require_trusted(epoch)?;
-    check_room(&assignment.subject, embeddings, &folder, (!in_parts).then_some(out))?;
+    check_room(&assignment.subject, embeddings, &folder, (!in_parts && partners.is_none()).then_some(out))?;
+    partners.iter().try_for_each(|it| partners::check_memory(&assignment, it))?;
     // Real machines that have their tiles need no dataset to be there, nor a cache of it here.
     let (found, mut checked) = (user.try_open(&job.dataset, Need::Tiles(&[], 0))?, None);
     if let Some(found) = found.filter(|it| it.meta().trains_like(&assignment.subject.dataset)) {
@@ -97,7 +102,8 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
             user.check_dataset(&job.dataset, &found, Some(&job), job.cluster.launcher != Launcher::Local)?;
     }
     if sbatch::is_needed(&job.cluster) {
-        return sbatch::predict(&job, &folder, epoch, embeddings, in_parts, out, user).map(|()| epoch);
+        return sbatch::predict(&job, &folder, epoch, (embeddings, partners.as_deref()), in_parts, out, user)
+            .map(|()| epoch);
     }
     let _lock = folder.lock()?;
     let pass = |take_results: TakeResults| {
@@ -110,14 +116,22 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
         session.try_to_give_back_machines();
         Ok(())
     };
+    let fill = |sink: Sink| match (partners, sink) {
+        (Some(inquiry), sink) => {
+            let (names, _) = open_dataset_for(partners::NAMES, run, Some(job.dataset.clone()))?;
+            let lists = Lists::new(sink, names, &inquiry)?;
+            pass(Box::new(|session| partners::list(session, inquiry, lists, epoch)))
+        }
+        (None, Sink::Parts(parts)) => {
+            pass(Box::new(|session| write_parts(session, embeddings, *parts, epoch)))
+        }
+        (None, Sink::File(file)) => pass(Box::new(|session| gather(session, embeddings, file))),
+    };
     if in_parts {
-        let parts =
-            Parts::begin(&sbatch::parts::destination(out, &RunFolder(run.into()))?, run, Some(job.dataset))?;
-        pass(Box::new(|session| write_parts(session, embeddings, parts, epoch)))?;
+        let location = sbatch::parts::destination(out, &RunFolder(run.into()))?;
+        fill(Sink::Parts(Parts::begin(&location, run, Some(job.dataset.clone()))?.into()))?;
     } else {
-        disk::replace_durably(out, |draft| {
-            pass(Box::new(|session| gather(session, embeddings, File::create(draft)?)))
-        })?;
+        disk::replace_durably(out, |draft| fill(Sink::File(File::create(draft)?)))?;
     }
     Ok(epoch)
 }

@@ -40,7 +40,7 @@ use stratum_protocol::Epoch;
 use stratum_wire::Credentials;
 
 use self::submission::Submission;
-use crate::{Recovery, User};
+use crate::{Inquiry, Recovery, User};
 
 const TRAIN: &str = "train";
 const PREDICT: &str = "predict";
@@ -135,26 +135,37 @@ pub fn predict(
     job: &Job,
     folder: &RunFolder,
     epoch: Epoch,
-    embeddings: bool,
+    (embeddings, partners): (bool, Option<&Inquiry>),
     in_parts: bool,
     out: &Path,
     user: &User,
 ) -> Result<()> {
-    let key = key_of(&(epoch, embeddings, in_parts, std::path::absolute(out)?.as_os_str().as_bytes()))?;
-    let rows = folder.path(SLURM).join(format!("{key}.npy"));
+    let mut key = key_of(&(epoch, embeddings, in_parts, std::path::absolute(out)?.as_os_str().as_bytes()))?;
+    let inquiry = partners.map(Inquiry::to_bytes);
+    if let Some(inquiry) = &inquiry {
+        key = key_of(&(key, format!("{:x}", Sha256::digest(inquiry))))?;
+    }
+    let [rows, asked] = ["npy", "asked"].map(|it| folder.path(SLURM).join(format!("{key}.{it}")));
     let location = || crate::pass::located(out.to_string_lossy().into());
     let prepare = || {
         let options = [format!("--epoch={epoch}"), format!("--dataset={}", job.dataset)];
         let options = options.into_iter().chain(embeddings.then(|| "--embeddings".into()));
+        let mut options = Vec::from_iter(options.map(OsString::from));
+        if let Some(inquiry) = &inquiry {
+            disk::create_private(&folder.path(SLURM))?;
+            disk::replace_durably(&asked, |draft| Ok(fs::write(draft, inquiry)?))?;
+            options.extend(["--inquiry".into(), asked.clone().into()]);
+        }
         let target = match in_parts {
             true => parts::mark(&location()?, folder).and(Ok(format!("--parts={}", location()?).into()))?,
             false => rows.clone(),
         };
-        Ok([&folder.0, &target].into_iter().map(OsString::from).chain(options.map(OsString::from)).collect())
+        Ok([&folder.0, &target].into_iter().map(OsString::from).chain(options).collect())
     };
     let submit = || {
         let cluster = &distrust(&job.cluster, user);
-        run(Request { verb: PREDICT, key: key.clone(), submission: None, cluster, folder }, prepare, user)
+        run(Request { verb: PREDICT, key: key.clone(), submission: None, cluster, folder }, prepare, user)?;
+        anyhow::Ok(disk::remove(&asked)?)
     };
     if in_parts {
         return submit().and_then(|()| parts::deliver(&location()?, folder));

@@ -73,15 +73,21 @@ pub(crate) struct Offer {
     pub in_touch: Vec<Machine>,
     /// How far this command has got with the job's `backup`.
     pub backup: Option<Progress>,
-    /// As JSON, for as long as each is being counted.
-    pub splits: Vec<std::sync::Weak<[u8]>>,
+    /// What is too large for a query, for as long as the machines work on each.
+    pub large: Vec<std::sync::Weak<[u8]>>,
 }
 
 impl Offer {
-    /// The answer to [`Query::Partitioning`].
-    pub fn split(&self, number: usize) -> io::Result<Answer> {
+    /// Offers some `bytes` until they are dropped, and returns their number.
+    pub fn add(&mut self, bytes: &Arc<[u8]>) -> usize {
+        self.large.push(Arc::downgrade(bytes));
+        self.large.len() - 1
+    }
+
+    /// The answer to [`Query::Offered`].
+    pub fn offered(&self, number: usize) -> io::Result<Answer> {
         Ok(Box::new(Cursor::new(
-            self.splits.get(number).and_then(|it| it.upgrade()).ok_or(ErrorKind::NotFound)?,
+            self.large.get(number).and_then(|it| it.upgrade()).ok_or(ErrorKind::NotFound)?,
         )))
     }
 
@@ -905,7 +911,7 @@ fn answer(offer: &Mutex<Offer>, dataset: &Source, query: Query) -> io::Result<An
         }
         Query::Backup => json_answer(&offer.backup),
         Query::Directory => json_answer(&offer.directory),
-        Query::Partitioning(number) => offer.split(number),
+        Query::Offered(number) => offer.offered(number),
         Query::Epoch(wanted) => {
             let initial = offer.initial.clone().filter(|_| InitialShards::has(wanted));
             let estate = offer.estate.clone();

@@ -78,6 +78,11 @@ impl TileCache {
         }
     }
 
+    /// Where it is.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     /// The disk that the cache takes now.
     pub fn disk_bytes(&self) -> u64 {
         let files = std::fs::read_dir(&self.folder).into_iter().flatten().flatten();

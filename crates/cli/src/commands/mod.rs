@@ -15,6 +15,7 @@ mod reference;
 mod rehearse;
 mod report;
 mod sample;
+mod searcher;
 mod status;
 mod subgraphs;
 mod train;
@@ -40,6 +41,8 @@ pub enum Command {
     Report(report::Args),
     #[command(hide = true)]
     Node(node::Args),
+    #[command(hide = true)]
+    Searcher(searcher::Args),
     #[command(hide = true)]
     Coordinator(coordinator::Args),
     #[command(hide = true)]
@@ -71,6 +74,7 @@ impl Command {
             Self::Verify(args) => verify::run(args),
             Self::Report(args) => report::run(args),
             Self::Node(args) => node::run(args),
+            Self::Searcher(args) => searcher::run(args),
             Self::Coordinator(args) => coordinator::run(args),
             Self::Planner(args) => planner::run(args),
             Self::Collect(args) => collect::run(args),

@@ -8,16 +8,17 @@ use anyhow::Result;
 use stratum_archive::backup::{Backup, is_backup};
 use stratum_archive::{Place, export, latest_saved};
 use stratum_base::{bad_input, say};
+use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk::{replace_durably, scratch_in};
 use stratum_cluster::run_folder::RunFolder;
 use stratum_job::{Launcher, TrainingSpec};
 use stratum_model::links::Decoder;
 use stratum_model::shard;
-use stratum_submit::{Question, open_dataset, predict};
+use stratum_submit::{Inquiry, Question, Wanted, Whose, open_dataset, predict, questions};
 use tempfile::TempDir;
 
 use crate::arguments::{file, folder, output};
-use crate::pairs::{OwnDecoder, Questions, Scorer};
+use crate::pairs::{self, OwnDecoder, Scorer};
 use crate::progress::Progress;
 
 /// Writes every vertex's logits, computed on the run's cluster, in the source's vertex order. For link prediction
@@ -30,11 +31,12 @@ pub struct Args {
     /// RUN is the job's `backup` in a bucket. One in a folder is known without this.
     #[arg(long)]
     backup: bool,
-    /// The .npy file to write, or with --pairs or --partners a file of lines.
+    /// The .npy file to write, or for pairs and partners a file of lines.
     #[arg(value_parser = output(), required_unless_present = "parts")]
     out: Option<PathBuf>,
-    /// Instead have each machine write its rows, with their ids, to this new folder or prefix of a bucket.
-    #[arg(long, value_name = "LOCATION", conflicts_with_all = ["out", "pairs", "partners"])]
+    /// Instead have each machine write its rows, with their ids, to this new folder or prefix of a bucket. Lists of
+    /// partners are written there in parts too.
+    #[arg(long, value_name = "LOCATION", conflicts_with_all = ["out", "pairs"])]
     parts: Option<String>,
     /// The epoch whose weights to use [default: the latest saved]
     #[arg(long)]
@@ -43,19 +45,28 @@ pub struct Args {
     #[arg(long)]
     embeddings: bool,
     /// Score the pairs in this file. A line has two ids, and a type if pairs have any, with tabs between them.
-    #[arg(long, value_parser = file(), conflicts_with_all = ["embeddings", "new_graph", "partners"])]
+    #[arg(long, value_parser = file(), conflicts_with_all = ["embeddings", "new_graph", "whose"])]
     pairs: Option<PathBuf>,
     /// List the best new partners of the vertices in this file. A line has an id, and a type if pairs have any.
-    #[arg(long, value_parser = file(), conflicts_with_all = ["embeddings", "new_graph"])]
+    #[arg(long, value_parser = file(), group = "whose", conflicts_with = "embeddings")]
     partners: Option<PathBuf>,
+    /// List the best new partners of every vertex of this kind, for each type of pair that the kind has.
+    #[arg(long, value_name = "KIND", group = "whose", conflicts_with = "embeddings")]
+    partners_of: Option<String>,
+    /// List only partners of this kind.
+    #[arg(long, value_name = "KIND", requires = "whose")]
+    among: Option<String>,
+    /// For a batch job: what the command that submitted it has made of those options.
+    #[arg(long, hide = true, value_parser = file())]
+    inquiry: Option<PathBuf>,
     /// How many partners to list for each.
-    #[arg(long, default_value_t = 10, requires = "partners")]
+    #[arg(long, default_value_t = 10, requires = "whose")]
     top: usize,
     /// The dataset's folder or bucket [default: where it was when the run last trained]
     #[arg(long)]
     dataset: Option<String>,
     /// Predict on this dataset instead. It needs the same features, and no labels.
-    #[arg(long, value_name = "DATASET", conflicts_with = "dataset")]
+    #[arg(long, value_name = "DATASET")]
     new_graph: Option<String>,
     /// What the tracer knows the run's module by on a graph of that one's size.
     #[arg(long, hide = true, requires = "new_graph")]
@@ -71,10 +82,22 @@ pub fn run(mut args: Args) -> Result<()> {
         .transpose()?;
     restored.iter().for_each(|folder| args.run = folder.path().into());
     let [dataset, new_graph, signature] = [&args.dataset, &args.new_graph, &args.signature].map(Clone::clone);
-    let question =
-        Question { epoch: args.epoch, embeddings: args.embeddings, in_parts, dataset, new_graph, signature };
-    let epoch = match args.pairs.as_ref().or(args.partners.as_ref()) {
-        Some(asked) => answer(&args, asked, &out, question)?,
+    let Args { epoch, embeddings, .. } = args;
+    let mut question =
+        Question { epoch, embeddings, in_parts, dataset, new_graph, signature, partners: None };
+    if let Some(whose) = args.partners.map(Whose::Listed).or(args.partners_of.map(Whose::Kind)) {
+        let wanted = Wanted { whose, among: args.among, top: args.top };
+        let (inquiry, epoch) = Inquiry::new(&args.run, &wanted, &question)?;
+        (question.partners, question.epoch) = (Some(inquiry.into()), Some(epoch));
+    } else if question.dataset.is_some() && question.new_graph.is_some() {
+        bad_input!(
+            "--dataset cannot be used with --new-graph, except to list partners; leave one of them out"
+        );
+    } else if let Some(path) = &args.inquiry {
+        question.partners = Some(Inquiry::read(path)?.into());
+    }
+    let epoch = match &args.pairs {
+        Some(asked) => score_pairs(&args.run, asked, &out, question)?,
         None => write_rows(&args.run, &out, question)?,
     };
     say(format_args!("wrote {} with the weights of epoch {epoch}", out.display()));
@@ -110,37 +133,34 @@ fn write_rows(run: &Path, out: &Path, question: Question) -> Result<u64> {
         .show(|user| predict(run, out, question, user))
 }
 
-/// Checks the questions, has the cluster make the embeddings, and answers from those.
-fn answer(Args { run, pairs, top, .. }: &Args, asked: &Path, out: &Path, question: Question) -> Result<u64> {
-    let (dataset, model, by_kind) = open_dataset(run, question.dataset.clone())?;
-    let questions = Questions::read(asked, if pairs.is_some() { 2 } else { 1 }, &dataset)?;
+/// Checks the pairs, has the cluster make the embeddings, and scores them from those.
+fn score_pairs(run: &Path, asked: &Path, out: &Path, question: Question) -> Result<u64> {
+    let (dataset, Subject { job, model, dataset: meta, .. }, by_kind) =
+        open_dataset(run, question.dataset.clone())?;
+    questions::require_pairs(&meta)?;
+    let lines = questions::read(asked, 2, &dataset)?;
     let scratch = scratch_beside(out)?;
     let [rows, weights] = ["rows.npy", "weights.safetensors"].map(|name| scratch.path().join(name));
-    let epoch = export(&Place { run: run.clone(), join: None }, &weights, question.epoch)?;
+    let epoch = export(&Place { run: run.into(), join: None }, &weights, question.epoch)?;
     let relations = match model.decoder {
         Some(Decoder::DistMult(param)) => shard::read_exported(&weights, &model.parameters[param.0].name)?,
         _ => Vec::new(),
     };
     let own = OwnDecoder::of(&model, &weights)?;
     if !relations.is_empty() || own.is_some() {
-        questions.check_types_are_trained()?;
+        let untrained =
+            questions::untrained(&job.dataset, &meta, lines.iter().map(|it| it.pair_type).collect())?;
+        questions::refuse_untrained(&lines, |it| untrained.contains(&it))?;
     }
-    if by_kind && pairs.is_some() {
-        questions.check_kinds(own.is_some())?;
+    if by_kind {
+        pairs::check_kinds(&lines, &dataset, own.is_some())?;
     }
     write_rows(run, &rows, Question { epoch: Some(epoch), ..question })?;
-    // Partners are chosen by the dataset's vertices and pairs.
-    if pairs.is_none() {
-        stratum_supply::hold_genuine(&dataset)?;
-    }
     let scorer =
         Scorer { embeddings: File::open(rows)?, width: model.predicted(false).width, relations, own };
     replace_durably(out, |draft| {
         let mut file = BufWriter::new(File::create(draft)?);
-        match pairs {
-            Some(_) => questions.score(&scorer, &mut file)?,
-            None => questions.list_partners(&scorer, *top, &mut file)?,
-        }
+        pairs::score(&lines, &dataset, &scorer, &mut file)?;
         Ok(file.flush()?)
     })?;
     Ok(epoch)

@@ -70,8 +70,12 @@ pub enum Query {
     Tiles(stratum_supply::Request),
     /// What some tiles add to a plan's counts.
     Count(CountTask),
-    /// The [`Partitioning`](stratum_planner::Partitioning) that the submitter is having counted under this number.
-    Partitioning(usize),
+    /// What the submitter offers under this number: a [`Partitioning`](stratum_planner::Partitioning) that it is having
+    /// counted, or a request about partners.
+    #[serde(rename = "Partitioning")]
+    Offered(usize),
+    /// A searcher's reply to such a request.
+    Search(SearchTask),
     /// Nothing, once the machine has fetched what its next plan gives it.
     FetchAhead(Ahead),
     /// A node's predictions. Nodes that compute none answer with no bytes.
@@ -141,12 +145,25 @@ pub struct CountTask {
     pub location: String,
     /// The dataset's fingerprint.
     pub fingerprint: String,
-    /// The number for [`Query::Partitioning`], whose answer is too large for a query.
+    /// The number for [`Query::Offered`], whose answer is too large for a query.
     pub split: usize,
     /// Whom to ask for that, if not the submitter.
     pub planner: Option<SocketAddr>,
     /// The tiles to count.
     pub tiles: std::ops::Range<u32>,
+}
+
+/// One partition's share of a request about partners.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchTask {
+    /// The assignment that has followed the pass which made the embeddings.
+    pub at_rest: stratum_protocol::AssignmentId,
+    /// The request's number for [`Query::Offered`].
+    pub request: usize,
+    /// The partition.
+    pub share: stratum_control::partners::Share,
+    /// The cap of the pass's nodes.
+    pub cap_bytes: u64,
 }
 
 impl Query {

@@ -150,7 +150,11 @@ impl Scorer {
 
     /// What the user's module gives for a pair.
     pub fn score(&self, scratch: &mut Scratch, pair: Pair) -> f32 {
-        let logit = self.logit(scratch, pair);
+        self.output(self.logit(scratch, pair))
+    }
+
+    /// What it gives for a pair with this `logit`.
+    pub fn output(&self, logit: f32) -> f32 {
         if self.gives_probabilities { super::loss::sigmoid(logit.into()) as f32 } else { logit }
     }
 
@@ -161,12 +165,7 @@ impl Scorer {
     }
 
     /// Fills `out` for the pairs of those numbers.
-    pub(super) fn logits<'a>(
-        &self,
-        scratch: &mut Scratch,
-        pairs: &dyn Fn(usize) -> Pair<'a>,
-        out: &mut [f32],
-    ) {
+    pub fn logits<'a>(&self, scratch: &mut Scratch, pairs: &dyn Fn(usize) -> Pair<'a>, out: &mut [f32]) {
         for (out, first) in out.chunks_mut(STRIP_PAIRS).zip((0..).step_by(STRIP_PAIRS)) {
             self.run(scratch, &Vec::from_iter((first..first + out.len()).map(pairs)), &[]);
             out.copy_from_slice(&scratch.values[self.forward - 1][..out.len()]);

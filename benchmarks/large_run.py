@@ -2,6 +2,7 @@
 
     python3 benchmarks/large_run.py POSITION s3://graphs --submitter HOST --machines 47 --spares 1 \
         --folder FOLDER --records RECORDS --credentials CREDENTIALS
+    python3 benchmarks/large_run_table.py RECORDS...
 
 Run it on the submitter, at position 0, and on all machines and spares together. Each needs 32 GB
 of memory, 20 GB in FOLDER, and access to the bucket, which seaweed.py can serve from other hosts.

@@ -32,6 +32,8 @@ Width 8 takes more time than 16, and more bytes, since int8's kernels need 16 co
 | A task of a sweep or a renaming ends where a file ends. | With the next two, eight processes sent 170 bytes an edge for 191, and held 46 for 50, on 60M edges. |
 | Degrees travel as varints. | Counted: 3 bytes a vertex for 12, to every process. |
 | A coarse level is renamed in as few rounds as the first level's room allows. | Six steps fewer for most levels, and one more for the lengths. |
+| Each worker tries the bucket with an object of its own. All had written and removed the same one, and SeaweedFS makes such writers take turns. | Four workers had joined after 8 s. Now twenty join within 1 s. One rehearsal each. |
+| A worker with a little less free memory than its leader keeps all its threads. | By reading: about half of them would have used seven of eight. |
 | Moves are read on all threads, and four more arrays ask for huge pages. | On 24M vertices a process spent 4.5 s between steps, for 6.4 s. The host was less busy then; the core-seconds were 11.9 and 13.9. |
 
 **Not built: the clustering with few steps.** A graph of 150M edges takes 150 steps, and its levels shrink to 41% and then to under 1% of the links. At 12B edges a step has a second of work for every machine,

@@ -5,6 +5,7 @@ import random
 import re
 import signal
 import time
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -215,12 +216,16 @@ def test_a_full_disk_under_the_dataset_is_named(lab):
 def test_a_bucket_gets_little_but_the_dataset(lab, proxy):  # noqa: F811
     command, sent = ["generate", "s3://graphs/made", *RECIPE[:3]], {False: 0, True: 0}
 
+    written = Counter()
+
     def count(request):
+        written[request.path] += request.command == "PUT"
         sent["import-tasks" in request.path] += int(request.headers.get("Content-Length", 0))
 
     proxy.rule = count
     leader, workers = start_team(lab, 2, *command)
     reach(leader, "ordering communities")
+    assert max(written.values()) == 1, "a server makes the writers of one name take turns"
     leader.kill()
     leader.wait()
     assert "finding communities" not in lab.stratum(*command, "--share").stderr

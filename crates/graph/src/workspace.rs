@@ -107,7 +107,9 @@ impl<'a> Workspace<'a> {
     fn new(options: &'a Options<'a>, attempt: Attempt, folders: [&Path; 2]) -> Result<Self> {
         let (Limits { memory_bytes, threads }, task_bytes) =
             (Limits::of(options), attempt.sizes().task_bytes);
-        let width = threads.min(memory_bytes / 16 / task_bytes.max(1)).max(1) as usize;
+        // A worker that has a little less free than its leader keeps all its threads.
+        let slack_bytes = if options.is_memory_a_cap { 0 } else { task_bytes / 2 };
+        let width = threads.min((memory_bytes / 16 + slack_bytes) / task_bytes.max(1)).max(1) as usize;
         let ([folder, scratch], (refusal, source, guarded, created, uploads, reported)) =
             (folders.map(PathBuf::from), Default::default());
         fs::create_dir(folder.join(BUILT))?;

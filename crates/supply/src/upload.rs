@@ -6,7 +6,9 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectStore, PutMode};
 use stratum_base::{BadInput, bad_input};
-use stratum_graph::{Inaccessible, MANIFEST_FILE, Outgoing, Prefix, Store, TaskStore, dataset_file_names};
+use stratum_graph::{
+    Inaccessible, MANIFEST_FILE, Outgoing, Prefix, Sharing, Store, TaskStore, dataset_file_names,
+};
 
 use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE};
 
@@ -83,17 +85,22 @@ impl Upload {
     /// Refuses a prefix that is taken or cannot be used, before any work is done.
     ///
     /// If it has a dataset, `remove_work` is to clear up after that one's import, and to say whether it found any.
-    pub fn to(url: &str, remove_work: impl Fn(&dyn Store) -> Result<bool>) -> Result<Self> {
+    pub fn to(url: &str, sharing: Sharing, remove_work: impl Fn(&dyn Store) -> Result<bool>) -> Result<Self> {
         let upload = Self(Bucket::open(url)?.into());
+        // A server may have the writers of one name take turns, for seconds each.
+        let trial = &match sharing {
+            Sharing::Worker => format!("{TRIAL_FILE}-{:x}", fastrand::u64(..)),
+            Sharing::Alone | Sharing::Leader => TRIAL_FILE.into(),
+        };
         let check = || {
             if upload.has(MANIFEST_FILE)? && remove_work(&*upload.0)? {
                 upload.tidy(RESERVATION_FILE);
             }
             upload.check_vacant()?;
-            upload.0.put_whole(TRIAL_FILE, Vec::new())?;
+            upload.0.put_whole(trial, Vec::new())?;
             // To those who may write but not read, every prefix looks vacant.
-            let read = upload.0.get_one(TRIAL_FILE);
-            upload.tidy(TRIAL_FILE);
+            let read = upload.0.get_one(trial);
+            upload.tidy(trial);
             read
         };
         if let Err(error) = check() {

@@ -401,10 +401,10 @@ pub fn make_dataset(
     };
     let folder = if is_url(&url) { staged() } else { dataset.into() };
     let remove_work = |bucket: &dyn Store| remove_finished_work(&folder, limits.scratch.as_deref(), bucket);
-    let upload = is_url(&url).then(|| Upload::to(&url, remove_work)).transpose()?;
+    let sharing = limits.sharing();
+    let upload = is_url(&url).then(|| Upload::to(&url, sharing, remove_work)).transpose()?;
     let style = ProgressStyle::with_template("{elapsed:>4} {bar:30} {percent:>3}% {msg}")?;
     let bar = ProgressBar::new(BAR_LENGTH).with_style(style);
-    let sharing = limits.sharing();
     let show = |Progress { step, done }: Progress| {
         if interrupted.load(Ordering::SeqCst) {
             ensure!(sharing != Sharing::Alone || !ctrl_c.load(Ordering::SeqCst), Cancelled);

@@ -53,7 +53,11 @@ def stop_in_a_task(worker: Background) -> None:
             worker.send_signal(signal.SIGCONT)
         return found
 
-    worker.wait_for("a task", is_stopped_in_a_task)
+    def is_caught() -> bool:
+        """Drafts are brief, and the whole import may be over after twenty slower looks."""
+        return any(time.sleep(0.002) or is_stopped_in_a_task() for _ in range(20))
+
+    worker.wait_for("a task", is_caught)
 
 
 def assert_whole(lab, dataset: Path | None = None, *options) -> None:

@@ -72,7 +72,9 @@ def test_train_export_and_predict_work_from_the_backup_alone(
     lab.stratum("predict", run, "before.npy")
     shutil.rmtree(run.folder)
 
-    told = json.loads(lab.stratum("status", *place, "--json", code=1).stdout)
+    asked = lab.stratum("status", *place, "--json", code=1)
+    assert "ask the run's own folder" in asked.stderr and "--join" not in asked.stderr
+    told = json.loads(asked.stdout)
     assert (told["state"], told["epoch"]) == ("finished", 30) and "30 or later" in told["doubt"]
     assert "30 or later" in lab.stratum("export", *place, "latest.safetensors", code=1).stderr
     np.testing.assert_equal(lab.export(*place, "--epoch=30"), weights)

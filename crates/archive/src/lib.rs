@@ -495,7 +495,9 @@ impl Archive {
 
     /// The latest saved epoch, if that can be known.
     fn latest(&self) -> Result<Epoch> {
-        ensure!(self.saved.is_latest(), "{}. Try again, or name an epoch with --epoch", self.doubt());
+        // A backup never knows, however often it is asked.
+        let advice = if self.backup().is_some() { "Name" } else { "Try again, or name" };
+        ensure!(self.saved.is_latest(), "{}. {advice} an epoch with --epoch", self.doubt());
         Ok(self.saved.epoch())
     }
 

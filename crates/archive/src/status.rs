@@ -96,6 +96,9 @@ pub struct Status {
     /// Whether `epoch` may be from an old disk, and only the stall is to be relied on.
     #[serde(skip)]
     is_only_a_stall: bool,
+    /// Whether a backup was asked, and not the run.
+    #[serde(skip)]
+    is_of_backup: bool,
     /// What `reason` tells of, if that is more than a remark.
     #[serde(skip)]
     pub stall: Option<Stall>,
@@ -137,7 +140,11 @@ impl Status {
 
     /// Fails unless no later epoch is saved.
     pub fn require_latest(&self) -> Result<()> {
-        self.doubt.as_ref().map_or(Ok(()), |doubt| bail!("{doubt}; try again, or --join another machine"))
+        let way_out = match self.is_of_backup {
+            true => "ask the run's own folder for the latest",
+            false => "try again, or --join another machine",
+        };
+        self.doubt.as_ref().map_or(Ok(()), |doubt| bail!("{doubt}; {way_out}"))
     }
 }
 
@@ -231,6 +238,7 @@ pub fn status(place: &Place) -> Result<Status> {
         emulated: is_local && archive.folder.has_cluster_machines(),
         is_worth_telling: has_grounds || is_only_a_stall,
         is_only_a_stall,
+        is_of_backup: archive.backup().is_some(),
         latest: latest.map(|it| it.facts),
         is_best_known: !lacks_record,
         doubt,
@@ -260,6 +268,7 @@ fn awaiting_first_job(place: &Place) -> Option<Status> {
         is_worth_telling: true,
         latest: None,
         is_only_a_stall: false,
+        is_of_backup: false,
     })
 }
 

@@ -84,6 +84,18 @@ All the times above this section are from before that.
 An error of only one trainer counts as a flip, since a flipped exponent often shows as a loss that is not finite.
 `test_a_bit_that_flips_in_a_steps_activations_costs_only_time` flips bits in a live `stratum train`. The build before it ran on with no word.
 
+## Running statistics of a rare kind
+
+A step leaves out an update of a running statistic if the subgraph has fewer than two of the vertices that its mean is over.
+
+| way to tell | outcome |
+|---|---|
+| The update is exactly zero | Removed. One vertex's variance is only nearly zero, and pulled the running variance from 1 to 0.21 in 30 steps. It also missed an absent kind if kinds share a BatchNorm, and skipped a true mean of zero. |
+| The tracer names each mean's vertices in the model | Not built. A run resumes only with an equal model, so the new field would need an exception there, and stored models would lack it. |
+| **The engine finds the mean's mask among the model's operations, and counts** | Chosen. It depends on how the tracer writes such a mean, which `tests/oracle/test_subgraphs.py` holds it to. |
+
+The old value stands in for the missing mean. For a shared BatchNorm that is torch's result without that call if the missing kind comes first. Otherwise the earlier kinds weigh a little less, by a factor of one minus the momentum.
+
 ## What is left
 
 - A step has about 36 tiles of 64 rows, and threads meet after each of some hundreds of operations. So many cores probably need a larger `sampled_rows`. More than ten were not timed.

@@ -142,9 +142,8 @@ def test_a_kind_that_a_subgraph_lacks_keeps_its_running_statistics(tmp_path):
     np.testing.assert_allclose(weights["norm.running_var"], variance, atol=1e-5)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one row passes for measured")
 def test_so_does_a_kind_of_which_it_has_one_vertex(tmp_path):
-    """A variance of exactly 0 counts as none. That of these features is only nearly 0."""
+    """Rounding makes the variance of this one row nearly 0, and not exactly."""
     data, every = HeteroData(), torch.arange(1500)
     data["rare"].x = torch.tensor([[5.409828186035156, 3.5245001316070557], [0, 0]])
     data["usual"].x = torch.ones(1500, 2)
@@ -157,3 +156,33 @@ def test_so_does_a_kind_of_which_it_has_one_vertex(tmp_path):
     # It begins at 1, and both vertices together have more.
     if (variance := job.reference(job.run).weights(epoch=0)["norm.running_var"]).min() < 1:
         pytest.fail(f"the running variance has fallen to {variance}")
+
+
+class NormedAlike(NormedByKind):
+    def forward(self, x_dict, edge_index_dict):
+        rows = self.norm(x_dict["rare"]), self.norm(x_dict["usual"])
+        return self.conv(rows, edge_index_dict["rare", "to", "usual"])
+
+
+def test_a_shared_norm_follows_the_kinds_that_a_subgraph_has_enough_of(tmp_path):
+    """The usual kind's rows are all 0, which is a measurement too."""
+    data, every = HeteroData(), torch.arange(1500)
+    data["rare"].x, data["usual"].x = torch.tensor([[5.0, 3], [1, 2], [0, 7]]), torch.zeros(1500, 2)
+    data["usual"].y, data["usual"].train_mask = every % 2, every >= 0
+    sources, targets = every[:30] % 3, every[:30] // 2 * 100
+    data["rare", "to", "usual"].edge_index = torch.stack([sources, targets])
+    dataset = stratum.Dataset.from_pyg(data, tmp_path / "dataset")
+    training = stratum.Training(epochs=1, sampled_steps=12, sampled_rows=256)
+    job = stratum.Job(dataset, tmp_path / "run", NormedAlike(), training=training)
+    mean, variance, counts = torch.zeros(2), torch.ones(2), set()
+    for piece in dataset.subgraphs(12, rows=256):
+        counts.add(len(rows := piece.x[piece.node_type == 0, :2]))
+        if len(rows) > 1:
+            count = len(rows) * 1503 / piece.num_nodes
+            mean.lerp_(rows.mean(0), 0.1)
+            variance.lerp_(rows.var(0, correction=0) * count / (count - 1), 0.1)
+        mean, variance = 0.9 * mean, 0.9 * variance
+    assert {0, 1, 2} <= counts
+    weights = job.reference(job.run).weights(epoch=0)
+    np.testing.assert_allclose(weights["norm.running_mean"], mean, atol=1e-5)
+    np.testing.assert_allclose(weights["norm.running_var"], variance, atol=1e-5)

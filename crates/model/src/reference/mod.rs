@@ -327,7 +327,7 @@ impl<'a> Reference<'a> {
         if batch.is_some() {
             means::track(&mut gradient, model, &means);
             if self.sample.is_some() {
-                sampled::keep_unmeasured(&mut gradient, model, weights);
+                sampled::keep_unmeasured(&mut gradient, model, weights, &means, self.vertices.len());
             }
         }
         Ok(Outcome { outputs, gradient, pairs_loss, measured })

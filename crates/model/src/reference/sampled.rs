@@ -16,7 +16,8 @@ use stratum_kernels::neighbours::{NARROW_TERMS, Scale, Sources, add_to_wide};
 
 use super::{Reference, last_uses};
 use crate::graph::Role;
-use crate::ops::{Edges, Loops};
+use crate::means::Means;
+use crate::ops::{Edges, Loops, Op, Value};
 use crate::twice::differed;
 use crate::{Model, Optimizer, State, Tape, Weights, shard};
 
@@ -182,20 +183,44 @@ fn in_step(error: anyhow::Error, step: u64) -> anyhow::Error {
     Diverged(text.replacen("the epoch was not saved", "the run has not begun", 1)).into()
 }
 
-/// Has a step keep each running statistic that its subgraph could not measure.
+/// Has a step leave out each update of a running statistic that its subgraph, of so many `vertices`, could not measure.
 ///
-/// A subgraph may have no vertex of a kind, whose means are then all zero.
-pub(super) fn keep_unmeasured(gradient: &mut Weights, model: &Model, weights: &Weights) {
+/// That takes two vertices, as in torch, and a subgraph may have fewer of a rare kind. The statistic's old value then
+/// stands in for that mean, so a BatchNorm that several kinds share still follows the others.
+pub(super) fn keep_unmeasured(
+    gradient: &mut Weights,
+    model: &Model,
+    weights: &Weights,
+    means: &Means,
+    vertices: usize,
+) {
+    let is_measured = |mean: Value| {
+        share_of_vertices(model, mean).is_none_or(|share| (means[&share][0] * vertices as f32).round() >= 2.0)
+    };
     for (param, parameter) in model.parameters_of(0..model.layers()) {
-        if let Role::Running { keep, .. } = parameter.role
-            && gradient[param].iter().all(|it| *it == 0.0)
-        {
-            gradient[param]
-                .iter_mut()
-                .zip(&weights[param])
-                .for_each(|(more, old)| *more = (1.0 - keep) * old);
+        let Role::Running { means: followed, .. } = &parameter.role else { continue };
+        if followed.iter().all(|&(mean, _)| is_measured(mean)) {
+            continue;
+        }
+        let rows = Vec::from_iter(followed.iter().map(|&(mean, share)| {
+            (share, if is_measured(mean) { &means[&mean][..] } else { &weights[param][..] })
+        }));
+        for (column, entry) in gradient[param].iter_mut().enumerate() {
+            *entry = rows.iter().map(|(share, row)| share * row[column]).sum();
         }
     }
+}
+
+/// If `mean` is over only some of the vertices, the value that holds their share of all.
+///
+/// The tracer's `mean_of_vertices` writes such a mean as `mean(select(x / share, 0, mask))`, with `share = mean(mask)`.
+fn share_of_vertices(model: &Model, mean: Value) -> Option<Value> {
+    let node = |value: Value| &model.nodes[value.0];
+    let rows = node(node(mean).inputs[0]);
+    let (Op::Select, &[_, others, bits]) = (&rows.op, &rows.inputs[..]) else { return None };
+    let &chosen = node(bits).inputs.first().filter(|_| node(others).op == Op::Constant(0.0))?;
+    let mask = if node(chosen).op == Op::Spread { node(chosen).inputs[0] } else { chosen };
+    model.nodes.iter().position(|it| it.op == Op::Mean && it.width == 1 && it.inputs == [mask]).map(Value)
 }
 
 /// The subgraph that the reference is at, in place of its dataset.

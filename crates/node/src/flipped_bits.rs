@@ -318,7 +318,8 @@ fn no_bit_that_flips_in_a_threads_hands_changes_the_gradient_unseen() -> Result<
 #[test]
 fn no_bit_that_flips_at_an_umpire_changes_the_gradient_unseen() -> Result<()> {
     for precision in ["float32", "int8"] {
-        let (job, folder) = (format!("kind = 'gcn'\n[training]\nprecision = '{precision}'"), tempfile::tempdir()?);
+        let (job, folder) =
+            (format!("kind = 'gcn'\n[training]\nprecision = '{precision}'"), tempfile::tempdir()?);
         let (mut cell, mut memory) = cell_for(folder.path(), &job, Stash::Keep)?;
         let right = gradient(&cell, &mut memory);
         cell.workers.exchanging.umpired_exponents = usize::MAX;
@@ -328,7 +329,8 @@ fn no_bit_that_flips_at_an_umpire_changes_the_gradient_unseen() -> Result<()> {
         let all = addresses(bytemuck::pod_align_to(table).1);
         // The first two words of a list say where its rows are.
         for (word, bit) in [(0, 0), (1, 1), (1, 30), (2, 0), (9, 2), (lists.count() - 1, 20)] {
-            let flip = |memory: &mut Memory| *memory.scales.umpires.buffers().1.nth(word).unwrap() ^= 1 << bit;
+            let flip =
+                |memory: &mut Memory| *memory.scales.umpires.buffers().1.nth(word).unwrap() ^= 1 << bit;
             flip(&mut memory);
             assert!(gradient(&cell, &mut memory).is_none(), "{job} {word} {bit}");
             flip(&mut memory);

@@ -220,7 +220,7 @@ pub(crate) fn prefetch<T>(address: *const T, items: usize) {
 ///
 /// AMD's processors fetch into the first-level cache half as fast again as into the second (journal/processor-time.md).
 /// Intel's have room there for only a row's worth of misses.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Prefetcher {
     to_first_level: bool,
 }

@@ -189,7 +189,7 @@ pub struct SweptList<'a> {
     pub scale: Scale,
     /// The other columns count as zeros.
     pub wanted: Wanted<'a>,
-    /// The row that the sum is added to, if the total is wide. The narrow one is then left with no meaning.
+    /// The row that the sum is added to, if the total is wide. The narrow one then gets zeros.
     pub wide: Option<&'a mut [i64]>,
 }
 
@@ -255,6 +255,7 @@ impl<'l, L: FnMut(usize) -> SweptList<'l>> Sweep<'_, L> {
         // SAFETY: these are the kernel's own registers, and each part is a whole one.
         unsafe {
             let (mut replaced, mut rest, mut before) = (V::splat(0.0), 0i32, [0; SWEEP_COLUMNS]);
+            let (mut lanes, mut sums_in_lanes) = (no_halves::<V>(), 0);
             for (row, sum) in totals.chunks_exact_mut(width).enumerate() {
                 let SweptList { terms, scale, wanted, mut wide } = list_of(row);
                 prefetch(sum.as_ptr().wrapping_add(TOTALS_AHEAD * width + columns.start), columns.len());
@@ -274,9 +275,14 @@ impl<'l, L: FnMut(usize) -> SweptList<'l>> Sweep<'_, L> {
                     let terms = left.start..left.end.min(left.start + NARROW_TERMS);
                     left.start = terms.end;
                     let terms = Gather { sources, terms, multiplier: scale.factor(), skipped: () };
-                    Sum { terms, sum, wanted, checksum: &mut checksum }.make_some::<V>(columns.clone());
+                    Sum { terms, sum, wanted, checksum: &mut 0 }.make_some(columns.clone(), &mut lanes);
+                    sums_in_lanes += 1;
+                    if sums_in_lanes % (CHECKED_AT_ONCE / SWEEP_COLUMNS) == 0 {
+                        checksum += total_of(std::mem::replace(&mut lanes, no_halves()));
+                    }
                     if let Some(wide) = &mut wide {
                         widen(&mut wide[columns.clone()], &sum[columns.clone()]);
+                        sum[columns.clone()].fill(0);
                     }
                     if left.is_empty() {
                         break;
@@ -286,6 +292,7 @@ impl<'l, L: FnMut(usize) -> SweptList<'l>> Sweep<'_, L> {
                     add_narrow(&mut sum[columns.clone()], &before);
                 }
             }
+            checksum += total_of(lanes);
             *swept = Swept { checksum, replaced: rest.wrapping_add(replaced.integer_total()) as u32 };
         }
     }
@@ -369,38 +376,70 @@ struct Gather<'a, S> {
     skipped: S,
 }
 
-impl<V: Vector, S: Skipped> Terms<V> for Gather<'_, S> {
+impl<S: Skipped> Gather<'_, S> {
+    /// Adds up some `columns` of rows of this `width`. If they are `WHOLE`, they fill `N` registers and their cache lines.
     #[inline(always)]
-    fn columns<const N: usize>(&self, sum: &[i32], columns: Range<usize>) -> [V; N] {
-        let (Sources { rows, list }, width, prefetcher) = (self.sources, sum.len(), Prefetcher::chosen());
-        let (ahead, count) =
-            ((prefetcher.words_ahead() / (N * V::LANES)).min(MOST_EDGES_AHEAD), columns.len());
-        let later = |term: usize| {
-            let row = list[term.min(list.len() - 1)];
-            (!self.skipped.has(row)).then(|| rows.as_ptr().wrapping_add(row as usize * width + columns.start))
-        };
-        // SAFETY: these are the kernel's own registers.
+    fn add_up<V: Vector, const N: usize, const WHOLE: bool>(
+        &self,
+        width: usize,
+        columns: Range<usize>,
+        prefetcher: Prefetcher,
+    ) -> [V; N] {
+        let (Sources { rows, list }, Range { start, end }) = (self.sources, self.terms.clone());
+        let count = if WHOLE { N * V::LANES } else { columns.len() };
+        let ahead = (prefetcher.words_ahead() / (N * V::LANES)).min(MOST_EDGES_AHEAD);
+        let [own, near, far] = [0, EDGES_TO_LIFT, S::STRIDE * ahead]
+            .map(|ahead| &list[start + ahead.min(list.len() - end)..][..end - start]);
+        let (first, beyond) = (
+            rows.as_ptr().wrapping_add(columns.start),
+            (rows.len() + 1).saturating_sub(columns.start + count),
+        );
+        // SAFETY: these are the kernel's own registers, and each row's columns are found to be within the matrix.
         unsafe {
             let (mut sums, multiplier) = ([V::splat(0.0); N], V::splat(self.multiplier));
-            for term in self.terms.clone() {
-                if let Some(far) = later(term + S::STRIDE * ahead) {
+            for term in 0..end - start {
+                if !self.skipped.has(far[term]) {
+                    let far = first.wrapping_add(far[term] as usize * width);
                     prefetcher.fetch(far, N * V::LANES);
-                    if !width.is_multiple_of(LINE_WORDS) {
+                    if !WHOLE && !width.is_multiple_of(LINE_WORDS) {
                         prefetcher.fetch(far.wrapping_add(count - 1), 1);
                     }
                 }
-                if self.skipped.has(list[term]) {
+                if self.skipped.has(own[term]) {
                     continue;
                 }
-                if let Some(near) = later(term + EDGES_TO_LIFT).filter(|_| S::STRIDE == 1) {
-                    prefetcher.lift(near, N * V::LANES);
+                if S::STRIDE == 1 {
+                    prefetcher.lift(first.wrapping_add(near[term] as usize * width), N * V::LANES);
                 }
-                let row = &rows[list[term] as usize * width + columns.start..][..count];
+                let offset = own[term] as usize * width;
+                assert!(offset < beyond, "a list names a row that the matrix lacks");
+                let row = std::slice::from_raw_parts(first.add(offset), count);
                 for (i, sum) in sums.iter_mut().enumerate() {
-                    *sum = sum.add_rounded(register::<V, N>(row, i), multiplier);
+                    let part = if WHOLE {
+                        V::load(row.as_ptr().add(i * V::LANES))
+                    } else {
+                        register::<V, N>(row, i)
+                    };
+                    *sum = sum.add_rounded(part, multiplier);
                 }
             }
             sums
+        }
+    }
+}
+
+impl<V: Vector, S: Skipped> Terms<V> for Gather<'_, S> {
+    #[inline(always)]
+    fn columns<const N: usize>(&self, sum: &[i32], columns: Range<usize>) -> [V; N] {
+        let (width, prefetcher) = (sum.len(), Prefetcher::chosen());
+        let is_whole = columns.len() == N * V::LANES && width.is_multiple_of(LINE_WORDS);
+        // The usual cases have loops of their own, which decide nothing for each term.
+        match S::STRIDE == 1 && (N * V::LANES).is_multiple_of(SWEEP_COLUMNS) && is_whole {
+            true if prefetcher == Prefetcher::NEAR => {
+                self.add_up::<V, N, true>(width, columns, Prefetcher::NEAR)
+            }
+            true => self.add_up::<V, N, true>(width, columns, Prefetcher::FAR),
+            false => self.add_up::<V, N, false>(width, columns, prefetcher),
         }
     }
 }
@@ -414,14 +453,14 @@ pub(crate) struct Sum<'a, T> {
 }
 
 impl<T> Sum<'_, T> {
-    /// Makes up to `N` registers' worth of columns from `column`, and returns the next column. Each lane adds up its
+    /// Makes up to `N` registers' worth of columns from the first that is `left`, and returns the next. Each lane adds up its
     /// words in `all`, and their high halves in `high`.
     #[inline(always)]
-    fn columns<V: Vector, const N: usize>(&mut self, column: usize, [all, high]: &mut [V; 2]) -> usize
+    fn columns<V: Vector, const N: usize>(&mut self, left: Range<usize>, [all, high]: &mut [V; 2]) -> usize
     where
         T: Terms<V>,
     {
-        let end = self.sum.len().min(column + N * V::LANES);
+        let (column, end) = (left.start, left.end.min(left.start + N * V::LANES));
         let mut sums = self.terms.columns::<N>(self.sum, column..end);
         let out: *mut f32 = self.sum[column..end].as_mut_ptr().cast();
         // SAFETY: only the last register is partly beyond the sum.
@@ -446,42 +485,52 @@ impl<T> Sum<'_, T> {
 
     /// Makes all columns. It must be inlined into a kernel whose registers are `V`.
     #[inline(always)]
-    pub fn make<V: Vector>(self)
+    pub fn make<V: Vector>(mut self)
     where
         T: Terms<V>,
     {
         let width = self.sum.len();
-        self.make_some(0..width)
+        for first in (0..width).step_by(CHECKED_AT_ONCE) {
+            let mut lanes = no_halves::<V>();
+            self.make_some(first..width.min(first + CHECKED_AT_ONCE), &mut lanes);
+            *self.checksum += total_of(lanes);
+        }
     }
 
-    /// The same for some, which start on a register.
+    /// Makes some, which start on a register. Their checksum is added to `lanes` alone.
     #[inline(always)]
-    fn make_some<V: Vector>(mut self, columns: Range<usize>)
+    fn make_some<V: Vector>(&mut self, Range { start: mut column, end }: Range<usize>, lanes: &mut [V; 2])
     where
         T: Terms<V>,
     {
-        let mut column = columns.start;
-        while column < columns.end {
-            // SAFETY: these are the kernel's own registers.
-            let (end, mut totals) =
-                (columns.end.min(column + CHECKED_AT_ONCE), unsafe { [V::splat(0.0); 2] });
-            while column < end {
-                column = match (end - column).div_ceil(V::LANES) {
-                    16.. if V::ROOMY => self.columns::<V, 16>(column, &mut totals),
-                    8.. => self.columns::<V, 8>(column, &mut totals),
-                    7 => self.columns::<V, 7>(column, &mut totals),
-                    6 => self.columns::<V, 6>(column, &mut totals),
-                    5 => self.columns::<V, 5>(column, &mut totals),
-                    4 => self.columns::<V, 4>(column, &mut totals),
-                    3 => self.columns::<V, 3>(column, &mut totals),
-                    2 => self.columns::<V, 2>(column, &mut totals),
-                    _ => self.columns::<V, 1>(column, &mut totals),
-                };
-            }
-            // SAFETY: likewise.
-            *self.checksum += unsafe { Halves(totals[0].integer_total(), totals[1].integer_total()) }.total();
+        while column < end {
+            column = match (end - column).div_ceil(V::LANES) {
+                16.. if V::ROOMY => self.columns::<V, 16>(column..end, lanes),
+                8.. => self.columns::<V, 8>(column..end, lanes),
+                7 => self.columns::<V, 7>(column..end, lanes),
+                6 => self.columns::<V, 6>(column..end, lanes),
+                5 => self.columns::<V, 5>(column..end, lanes),
+                4 => self.columns::<V, 4>(column..end, lanes),
+                3 => self.columns::<V, 3>(column..end, lanes),
+                2 => self.columns::<V, 2>(column..end, lanes),
+                _ => self.columns::<V, 1>(column..end, lanes),
+            };
         }
     }
+}
+
+/// [`Halves`] by lane, of nothing. It belongs inside a kernel whose registers are `V`.
+#[inline(always)]
+fn no_halves<V: Vector>() -> [V; 2] {
+    // SAFETY: these are the kernel's own registers.
+    unsafe { [V::splat(0.0); 2] }
+}
+
+/// The checksum that such lanes have come to.
+#[inline(always)]
+fn total_of<V: Vector>([all, high]: [V; 2]) -> i64 {
+    // SAFETY: likewise.
+    unsafe { Halves(all.integer_total(), high.integer_total()) }.total()
 }
 
 impl Kernel for Sum<'_, Summed<'_>> {
@@ -548,21 +597,60 @@ pub struct Finished {
     pub row: u32,
 }
 
+/// Adds up the two parts of a total. Returns whether the result fits `narrow`, which then has it. Otherwise `wide` has.
+pub fn join(wide: &mut [i64], narrow: &mut [i32]) -> bool {
+    let mut beyond = 0;
+    vectorized! {
+        let mut all = 0;
+        for (wide, narrow) in wide.iter_mut().zip(narrow) {
+            let total = wide.wrapping_add((*narrow).into());
+            (*wide, *narrow, all) = (total, total as i32, all | total.wrapping_add(1 << 31));
+        }
+        beyond = all >> 32;
+    }
+    beyond == 0
+}
+
 /// Turns a complete sum into floats. It is `wide`, or else held as the bits of `row`.
 /// There is one scale, or one for each column.
 pub fn finish(row: &mut [f32], wide: Option<&[i64]>, scales: &[Scale], wanted: Wanted) -> Finished {
+    finish_or_try::<true>(row, wide, scales, wanted)
+}
+
+/// What [`finish`] must return. It leaves the row as it is, and may use a `spare` one.
+pub fn try_finishing(
+    [row, spare]: [&mut [f32]; 2],
+    wide: Option<&[i64]>,
+    scales: &[Scale],
+    wanted: Wanted,
+) -> Finished {
+    if scales.iter().all(|scale| scale.is_finite()) {
+        return finish_or_try::<false>(row, wide, scales, wanted);
+    }
+    // Two copies of the code would be free to give a NaN different bits.
+    spare.copy_from_slice(row);
+    finish(spare, wide, scales, wanted)
+}
+
+#[inline(never)]
+fn finish_or_try<const STORES: bool>(
+    row: &mut [f32],
+    wide: Option<&[i64]>,
+    scales: &[Scale],
+    wanted: Wanted,
+) -> Finished {
     let mut found = Finished::default();
     vectorized! {
         found = match (scales, wanted) {
             // Zero times such a unit is not zero.
-            (_, Some(wanted)) if !scales.iter().all(|scale| scale.is_finite()) => {
+            (_, Some(wanted)) if STORES && !scales.iter().all(|scale| scale.is_finite()) => {
                 let is_wanted = |column: usize| wanted[column / 32] >> (column % 32) & 1 == 1;
-                finish_in(row, wide, |at| if is_wanted(at) { scales[at % scales.len()].unit() } else { 0.0 })
+                finish_in::<STORES>(row, wide, |at| if is_wanted(at) { scales[at % scales.len()].unit() } else { 0.0 })
             }
-            (&[scale], _) => finish_in(row, wide, |_| scale.unit()),
+            (&[scale], _) => finish_in::<STORES>(row, wide, |_| scale.unit()),
             _ => {
                 let scales = &scales[..row.len()];
-                finish_in(row, wide, |at| scales[at].unit())
+                finish_in::<STORES>(row, wide, |at| scales[at].unit())
             }
         };
     }
@@ -570,11 +658,18 @@ pub fn finish(row: &mut [f32], wide: Option<&[i64]>, scales: &[Scale], wanted: W
 }
 
 #[inline(always)]
-fn finish_in(row: &mut [f32], wide: Option<&[i64]>, unit: impl Fn(usize) -> f32) -> Finished {
+fn finish_in<const STORES: bool>(
+    row: &mut [f32],
+    wide: Option<&[i64]>,
+    unit: impl Fn(usize) -> f32,
+) -> Finished {
     let mut found = Finished::default();
     let mut put = |out: &mut f32, at: usize, sum: f32| {
         let finished = sum * unit(at);
-        (*out, found.row) = (finished, found.row.wrapping_add(finished.to_bits()));
+        found.row = found.row.wrapping_add(finished.to_bits());
+        if STORES {
+            *out = finished;
+        }
     };
     if let Some(wide) = wide {
         for (at, (out, &sum)) in row.iter_mut().zip(wide).enumerate() {
@@ -660,7 +755,7 @@ mod tests {
                 left.replaced = left.replaced.wrapping_sub(swept.replaced);
             }
             totals.iter_mut().zip(before).filter(|_| adds).for_each(|(sum, x)| *sum = sum.wrapping_sub(x));
-            widen(&mut wide, &totals[..3 * width]);
+            widen(&mut wide, &totals);
             assert_eq!((wide, left), (plain, Swept::default()), "{isa:?} {width}");
         }
     }

@@ -2,6 +2,9 @@
 //!
 //! Narrow totals build up in the result itself if that is float32, and all others in [pages](super::pages). The
 //! first contribution may write over what was there, which saves clearing it.
+//!
+//! A wide total has its row of such a result as a narrow *part*. Most of a vertex's neighbours are in its own partition,
+//! so the others' sums nearly always fit there, and adding them moves half the bytes.
 
 use std::ops::Range;
 
@@ -21,6 +24,26 @@ pub(super) enum Total<'a> {
     Wide(&'a mut [i64]),
 }
 
+impl Total<'_> {
+    /// Asks memory for it.
+    #[inline(always)]
+    pub fn fetch(self) {
+        match self {
+            Self::Narrow(total) => scaled::fetch_all(total),
+            Self::Wide(total) => scaled::fetch_all(total),
+        }
+    }
+}
+
+/// Which of a row's sums may not fit 32 bits together.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Overflow {
+    None,
+    /// All do. Those of other partitions alone fit.
+    WithOwnTerms,
+    Any,
+}
+
 /// Where a row's total is: a page's number, and then two bits for one of these.
 #[derive(Clone, Copy, PartialEq)]
 struct Place(u32);
@@ -28,11 +51,13 @@ struct Place(u32);
 impl Place {
     const SECOND_HALF: u32 = 1;
     const WIDE: u32 = 2;
-    const IN_THE_RESULT: Self = Self(u32::MAX);
+    /// It is wide, and other partitions' sums go to its narrow part.
+    const WIDE_FOR_OWN: u32 = 3;
+    const IN_THE_RESULT: Self = Self(u32::MAX << 2);
 
     #[inline(always)]
     fn is_wide(self) -> bool {
-        self.0 & 3 == Self::WIDE
+        self.0 & Self::WIDE != 0
     }
 }
 
@@ -56,20 +81,15 @@ impl<'a> Aside<'a> {
         let page = &mut **self.pages.get_mut(place.0 as usize >> 2)?;
         let width = page.len();
         Some(match place.0 & 3 {
-            Place::WIDE => Total::Wide(page),
+            Place::WIDE | Place::WIDE_FOR_OWN => Total::Wide(page),
             half => Total::Narrow(&mut cast_slice_mut(page)[half as usize * width..][..width]),
         })
     }
 
-    /// Asks memory for a row's total, and returns whether it is here.
+    /// Asks memory for a row's total, if it is here.
     #[inline(always)]
-    pub fn fetch(&mut self, at: usize) -> bool {
-        match self.total(at) {
-            Some(Total::Narrow(total)) => scaled::fetch_all(total),
-            Some(Total::Wide(total)) => scaled::fetch_all(total),
-            None => return false,
-        }
-        true
+    pub fn fetch(&mut self, at: usize) {
+        self.total(at).into_iter().for_each(Total::fetch);
     }
 
     /// Gives each row's wide total, if it has one. They must be asked for in order, with the narrow ones in the result.
@@ -105,7 +125,7 @@ impl<'a, 'o> Accumulator<'a, 'o> {
     }
 
     /// Takes its pages, unless it has. Wide totals begin as zeros.
-    pub fn open(&mut self, free: &FreePages<'a>, is_wide: impl Fn(usize) -> bool) -> Result<()> {
+    pub fn open(&mut self, free: &FreePages<'a>, overflow: impl Fn(usize) -> Overflow) -> Result<()> {
         if std::mem::replace(&mut self.is_open, true) {
             return Ok(());
         }
@@ -116,11 +136,12 @@ impl<'a, 'o> Accumulator<'a, 'o> {
             count += 1;
             (count - 1) << 2
         };
-        let places = Vec::from_iter(self.rows.clone().map(|row| match (is_wide(row), half_empty) {
-            (true, _) => Place(new_page() | Place::WIDE),
+        let places = Vec::from_iter(self.rows.clone().map(|row| match (overflow(row), half_empty) {
+            (Overflow::WithOwnTerms, _) if self.is_in_place => Place(new_page() | Place::WIDE_FOR_OWN),
+            (Overflow::WithOwnTerms | Overflow::Any, _) => Place(new_page() | Place::WIDE),
             _ if self.is_in_place => Place::IN_THE_RESULT,
-            (false, None) => Place(*half_empty.insert(new_page())),
-            (false, Some(page)) => {
+            (_, None) => Place(*half_empty.insert(new_page())),
+            (_, Some(page)) => {
                 half_empty = None;
                 Place(page | Place::SECOND_HALF)
             }
@@ -139,22 +160,46 @@ impl<'a, 'o> Accumulator<'a, 'o> {
         std::mem::take(&mut self.replaced).iter().try_for_each(Verifier::finish)
     }
 
+    /// The row in this place of the result, if totals build up there.
+    #[inline(always)]
+    fn in_the_result(&mut self, at: usize) -> Option<&mut [i32]> {
+        let out = self.out.as_mut().filter(|_| self.is_in_place)?;
+        Some(cast_slice_mut(&mut out.rows[at * self.width..][..self.width]))
+    }
+
     /// The total of the row in this place.
     #[inline(always)]
     pub fn total(&mut self, at: usize) -> Total<'_> {
-        self.aside.total(at).unwrap_or_else(|| {
-            let out = self.out.as_mut().expect("the others are in the result");
-            Total::Narrow(cast_slice_mut(&mut out.rows[at * self.width..][..self.width]))
-        })
+        self.total_or_part(at, self.aside.place(at) == Place::IN_THE_RESULT)
     }
 
-    /// Asks memory for it.
+    /// What another partition's sum for it is added to.
+    #[inline(always)]
+    pub fn total_of_others(&mut self, at: usize) -> Total<'_> {
+        let place = self.aside.place(at);
+        self.total_or_part(at, place == Place::IN_THE_RESULT || place.0 & 3 == Place::WIDE_FOR_OWN)
+    }
+
+    #[inline(always)]
+    fn total_or_part(&mut self, at: usize, is_in_the_result: bool) -> Total<'_> {
+        let total =
+            if is_in_the_result { self.in_the_result(at).map(Total::Narrow) } else { self.aside.total(at) };
+        total.expect("every row has its place")
+    }
+
+    /// Asks memory for a row's total, if it has such a row.
     #[inline(always)]
     pub fn fetch(&mut self, at: usize) {
-        if !self.aside.fetch(at)
-            && let Some(out) = &self.out
-        {
-            scaled::fetch(out.rows, at, self.width);
+        if at < self.rows.len() {
+            self.total(at).fetch();
+        }
+    }
+
+    /// Makes a wide total's narrow part zeros.
+    #[inline(always)]
+    pub fn clear_part(&mut self, at: usize) {
+        if self.aside.place(at).is_wide() {
+            self.in_the_result(at).into_iter().for_each(|part| part.fill(0));
         }
     }
 
@@ -173,7 +218,7 @@ impl<'a, 'o> Accumulator<'a, 'o> {
         let first = self.first_stale;
         for at in 0..if first < self.width { self.rows.len() } else { 0 } {
             self.replace(at);
-            if let Total::Narrow(total) = self.total(at) {
+            if let Total::Narrow(total) = self.total_or_part(at, self.is_in_place) {
                 total[first..].fill(0);
             }
         }

@@ -19,7 +19,7 @@ use stratum_kernels::{checksum, scaled};
 use stratum_wire::Way;
 
 use super::Exchange;
-use super::accumulator::{Accumulator, ROWS_AHEAD, Total};
+use super::accumulator::{Accumulator, Overflow, ROWS_AHEAD, Total};
 use super::batch::Ahead;
 use super::gather::{Cut, Reduction, Share};
 use super::long_lists::LongLists;
@@ -128,6 +128,22 @@ impl<'p, 'o> PartialSums<'_, 'p, 'o> {
     }
 
     #[inline]
+    fn overflow(&self, owner: Partition, row: usize) -> Overflow {
+        if !self.is_wide(owner, row) {
+            return Overflow::None;
+        }
+        let exchange @ Exchange { part, edges, .. } = self.exchange;
+        // The list here ends with an added self loop, which the degree does not count.
+        let of_others =
+            || edges.degree(&part.vertices[row]) as usize + 1 - exchange.routes().local.terms(row).len();
+        if self.is_own(owner) && of_others() <= sums::NARROW_TERMS {
+            Overflow::WithOwnTerms
+        } else {
+            Overflow::Any
+        }
+    }
+
+    #[inline]
     fn list(&self, owner: Partition, row: usize) -> List {
         if self.is_own(owner) { List::Local(row) } else { List::Remote(row) }
     }
@@ -168,6 +184,7 @@ impl<'p, 'o> PartialSums<'_, 'p, 'o> {
             let (terms, request) = (exchange.terms(list).1, requests.of(list));
             if is_first {
                 chunk.replace(at);
+                chunk.clear_part(at);
                 chunk.aside.fetch(at + ROWS_AHEAD);
             } else {
                 chunk.fetch(at + ROWS_AHEAD);
@@ -234,7 +251,10 @@ impl<'p, 'o> PartialSums<'_, 'p, 'o> {
             aside.fetch(at + ROWS_AHEAD);
             let (narrow, wide) = match aside.total(at) {
                 Some(Total::Narrow(total)) => (Some(&*total), None),
-                Some(Total::Wide(total)) => (None, Some(&*total)),
+                Some(Total::Wide(total)) => {
+                    let fits = !types.result.is_rounded() && sums::join(total, bytemuck::cast_slice_mut(row));
+                    (None, (!fits).then_some(&*total))
+                }
                 None => (None, None),
             };
             let finished = exchange.alike_twice("a finished sum over neighbours", |is_last| {
@@ -242,8 +262,7 @@ impl<'p, 'o> PartialSums<'_, 'p, 'o> {
                     (None, _) if is_last => sums::finish(row, wide, scales, wanted),
                     (None, _) => {
                         scaled::fetch(row, ROWS_AHEAD, width);
-                        spare.copy_from_slice(row);
-                        sums::finish(spare, wide, scales, wanted)
+                        sums::try_finishing([row, spare], wide, scales, wanted)
                     }
                     (Some(bits), Some(total)) if !exchange.edges.column_scales && scales[0].is_finite() => {
                         bits.finish_sum(row, total, scales[0])
@@ -353,7 +372,7 @@ impl<'p, 'o> Reduction for PartialSums<'_, 'p, 'o> {
         step: usize,
     ) -> Result<()> {
         let (width, chunk, requests) = (self.exchange.width, &mut *lock(chunk), &self.asked.by(owner));
-        chunk.open(&self.pages, |row| self.is_wide(owner, row))?;
+        chunk.open(&self.pages, |row| self.overflow(owner, row))?;
         let checksum = match Sources::sweeps(width).nth(step) {
             Some(columns) if self.is_own(owner) && self.exchange.has_bands() => {
                 self.sweep(chunk, columns, requests)
@@ -376,14 +395,14 @@ impl<'p, 'o> Reduction for PartialSums<'_, 'p, 'o> {
         let (requests, mut references) = (self.asked.columns_of(owner), self.references.take(Way::In, piece));
         for &Share { chunk, sums, first } in shares.iter().rev() {
             let chunk = &mut *lock(chunk);
-            chunk.open(&self.pages, |row| self.is_wide(owner, row))?;
+            chunk.open(&self.pages, |row| self.overflow(owner, row))?;
             chunk.clear();
             let (start, mut soon) = (chunk.rows.start, sums.iter().rev());
-            soon.by_ref().take(ROWS_AHEAD).for_each(|sum| chunk.fetch(sum.row() - start));
+            soon.by_ref().take(ROWS_AHEAD).for_each(|sum| chunk.total_of_others(sum.row() - start).fetch());
             for (index, sum) in sums.iter().enumerate().rev() {
-                soon.next().into_iter().for_each(|sum| chunk.fetch(sum.row() - start));
+                soon.next().into_iter().for_each(|sum| chunk.total_of_others(sum.row() - start).fetch());
                 let (wanted, reference) = (requests.wanted(sum.row()), references.of(first + index));
-                match chunk.total(sum.row() - start) {
+                match chunk.total_of_others(sum.row() - start) {
                     Total::Wide(total) => frame.add_to_wide(total, sum.is_wide(), wanted, reference),
                     Total::Narrow(total) => frame.add_to(total, wanted, reference),
                 }

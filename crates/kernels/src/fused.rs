@@ -289,30 +289,39 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
     // SAFETY: as the caller vouches.
     unsafe {
         let (zero, used) = (L::splat(0), L::mask(used_bits));
+        let (first_entry, first_bits) =
+            (row * columns + column, row * 2 * columns.div_ceil(32) + column / LANES);
         let mut a = [zero; N];
         for link in links {
-            let start = link.start.wrapping_add(row * link.stride);
-            let (floats, bits) =
-                (start.wrapping_add(column), start.cast::<u16>().wrapping_add(column / LANES));
+            let (floats, shared) = (link.start.wrapping_add(first_entry), link.start.wrapping_add(column));
+            let bits = link.start.cast::<u16>().wrapping_add(first_bits);
             // Sets each part of the accumulator from what was read for it, and counts that.
             macro_rules! read {
                 ($i:ident, $x:ident = $read:expr, $counted:expr => $result:expr) => {{
                     let mut sum = L::load(&link.lane_sums);
                     unrolled!($i => {
                         let $x = $read;
-                        (sum, a[$i]) = (sum.add($counted), $result);
+                        (sum, a[$i]) = (sum.add($counted).opaque(), $result);
                     });
                     link.lane_sums = sum.words();
                 }};
             }
-            macro_rules! floats {
-                ($i:ident) => {
-                    if SHORT { L::load_some(floats, used) } else { L::load(&*floats.add($i * LANES).cast()) }
+            macro_rules! load {
+                ($from:ident, $i:ident) => {
+                    if SHORT { L::load_some($from, used) } else { L::load(&*$from.add($i * LANES).cast()) }
                 };
+            }
+            macro_rules! floats {
+                ($i:ident) => {{
+                    if $i == 0 && link.fetches {
+                        prefetcher.fetch(floats.wrapping_add(WORDS_AHEAD), N * LANES);
+                    }
+                    load!(floats, $i)
+                }};
             }
             macro_rules! entries {
                 ($entry:ident, $i:ident) => {{
-                    let entries = start.cast::<$entry>().add(column + $i * LANES);
+                    let entries = link.start.add(row * link.stride).cast::<$entry>().add(column + $i * LANES);
                     // Rounded rows nearly always come from memory.
                     if ($i * size_of::<[$entry; LANES]>()).is_multiple_of(size_of::<Words>()) {
                         prefetcher.fetch(entries.wrapping_add(WORDS_AHEAD), 1);
@@ -326,10 +335,13 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
                     }
                 }};
             }
+            // The last word of a row of so many.
             macro_rules! last_word {
-                () => {{
-                    let word = start.add(link.stride - 1).read();
-                    link.sum = link.sum.wrapping_add(if is_last { word } else { 0 });
+                ($stride:expr) => {{
+                    let word = link.start.add((row + 1) * $stride - 1).read();
+                    if is_last {
+                        link.sum = link.sum.wrapping_add(word);
+                    }
                     word
                 }};
             }
@@ -338,23 +350,18 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
                     if is_last {
                         let word: u32 = $word;
                         link.sum = link.sum.wrapping_add(word);
-                        start.write(word);
+                        link.start.add(row).write(word);
                     }
                 };
-            }
-            // A piece of two parts or more starts on a word of bits.
-            let bits_shift = |part: usize| if N == 1 { column % 32 } else { part % 2 * LANES };
-            if link.fetches {
-                prefetcher.fetch(floats.wrapping_add(WORDS_AHEAD), N * LANES);
             }
             match link.op {
                 Op::Fill(c) => a = [L::splat(c.0); N],
                 Op::Load => read!(i, x = floats!(i), x => x),
                 Op::LoadRounded(bits) => with_entry!(bits, E => {
-                    let (step, low) = (L::splat(last_word!()), L::splat(E::WIDTH.mask()));
+                    let (step, low) = (L::splat(last_word!(link.stride)), L::splat(E::WIDTH.mask()));
                     read!(i, x = entries!(E, i), x.and(low) => x.to_floats().mul_floats(step))
                 }),
-                Op::LoadScalar => a = [L::splat(last_word!()); N],
+                Op::LoadScalar => a = [L::splat(last_word!(1)); N],
                 Op::Scale(c) => unrolled!(i => a[i] = a[i].mul_floats(L::splat(c.0))),
                 Op::Shift(c) => unrolled!(i => a[i] = a[i].add_floats(L::splat(c.0))),
                 Op::Square => unrolled!(i => a[i] = a[i].mul_floats(a[i])),
@@ -363,46 +370,59 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
                     read!(i, x = floats!(i), x => a[i].mul_floats(p).add_floats(x.mul_floats(q)))
                 }
                 Op::CombineRounded(bits, p, q) => with_entry!(bits, E => {
-                    let (p, q, step) = (L::splat(p.0), L::splat(q.0), L::splat(last_word!()));
+                    let (p, q, step) = (L::splat(p.0), L::splat(q.0), L::splat(last_word!(link.stride)));
                     read!(i, x = entries!(E, i), x.and(L::splat(E::WIDTH.mask()))
                         => a[i].mul_floats(p).add_floats(x.to_floats().mul_floats(step).mul_floats(q)))
                 }),
                 Op::Multiply => read!(i, x = floats!(i), x => a[i].mul_floats(x)),
                 Op::MultiplyScalar => {
-                    let factor = L::splat(last_word!());
+                    let factor = L::splat(last_word!(1));
                     unrolled!(i => a[i] = a[i].mul_floats(factor))
                 }
-                Op::Gain => unrolled!(i => a[i] = a[i].mul_floats(floats!(i))),
-                Op::Bias => unrolled!(i => a[i] = a[i].add_floats(floats!(i))),
+                Op::Gain => unrolled!(i => a[i] = a[i].mul_floats(load!(shared, i))),
+                Op::Bias => unrolled!(i => a[i] = a[i].add_floats(load!(shared, i))),
+                Op::Gate(slope) if N == 1 => {
+                    let kept = bits.read();
+                    link.sum = link.sum.wrapping_add(u32::from(kept) << (column % 32));
+                    a[0] = L::select(L::mask(kept), a[0], a[0].mul_floats(L::splat(slope.0)));
+                }
+                // A piece of two parts or more starts on a word of bits.
                 Op::Gate(slope) => {
-                    let mut sum = link.sum;
+                    let (mut sum, mut kept, slope) = (link.sum, [used; 2], L::splat(slope.0));
                     unrolled!(i => {
-                        let kept = bits.add(i).read();
-                        sum = sum.wrapping_add(u32::from(kept) << bits_shift(i));
-                        a[i] = L::select(L::mask(kept), a[i], a[i].mul_floats(L::splat(slope.0)));
+                        if i.is_multiple_of(2) {
+                            let word = bits.add(i).cast::<u32>().read();
+                            (sum, kept) = (sum.wrapping_add(word), L::pair_of_masks(word));
+                        }
+                        a[i] = L::select(kept[i % 2], a[i], a[i].mul_floats(slope));
                     });
                     link.sum = sum;
                 }
                 Op::Dropout { threshold, scale, stream } => {
                     // The compiler would otherwise begin these draws before every chain, with a dropout or not.
                     let column = std::hint::black_box(column);
-                    let (stream, lanes) = (stream.split(last_word!().into()), L::load(&LANE_NUMBERS));
+                    let (stream, lanes) = (stream.split(last_word!(1).into()), L::load(&LANE_NUMBERS));
                     unrolled!(i => {
                         let draws = stream.bits_of_lanes(lanes.add(L::splat((column + i * LANES) as u32)));
                         a[i] = a[i].mul_floats(L::select(draws.at_least(L::splat(threshold)), L::splat(scale.0), zero));
                     })
                 }
-                Op::Positive => {
-                    let mut sum = link.sum;
-                    unrolled!(i => {
-                        let signs = L::bits(a[i].positive()) & used_bits;
-                        sum = sum.wrapping_add(u32::from(signs) << bits_shift(i));
-                        bits.add(i).write(signs);
-                    });
-                    link.sum = sum;
-                    if N == 1 && is_last && column.is_multiple_of(32) {
+                Op::Positive if N == 1 => {
+                    let signs = L::bits(a[0].positive()) & used_bits;
+                    link.sum = link.sum.wrapping_add(u32::from(signs) << (column % 32));
+                    bits.write(signs);
+                    if is_last && column.is_multiple_of(32) {
                         bits.add(1).write(0);
                     }
+                }
+                Op::Positive => {
+                    let mut sum = link.sum;
+                    unrolled!(i => if i % 2 == 1 {
+                        let word = L::bits_of_pair([a[i / 2 * 2].positive(), a[i].positive()]);
+                        sum = sum.wrapping_add(word);
+                        bits.add(i / 2 * 2).cast::<u32>().write(word);
+                    });
+                    link.sum = sum;
                 }
                 Op::Peak => {
                     let magnitude = L::select(used, L::splat(u32::MAX >> 1), zero);
@@ -421,7 +441,7 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
                 }
                 Op::Store => {
                     let mut sum = L::load(&link.lane_sums);
-                    unrolled!(i => sum = sum.add(L::select(used, a[i], zero)));
+                    unrolled!(i => sum = sum.add(L::select(used, a[i], zero)).opaque());
                     link.lane_sums = sum.words();
                     if !link.stores {
                         continue;

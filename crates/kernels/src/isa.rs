@@ -136,6 +136,11 @@ pub(crate) trait Vector: Copy {
     unsafe fn high_halves(self) -> Self;
     /// Zeroes the lanes whose bit is clear.
     unsafe fn keep(self, bits: u32) -> Self;
+    /// The same by the bits from the `first` on, which is known when compiling.
+    #[inline(always)]
+    unsafe fn keep_from(self, bits: u32, first: usize) -> Self {
+        unsafe { self.keep(bits >> first) }
+    }
     /// The wrapping sum of the integers.
     #[inline(always)]
     unsafe fn integer_total(self) -> i32 {
@@ -382,6 +387,13 @@ mod x86 {
         }
         unsafe fn keep(self, bits: u32) -> Self {
             unsafe { _mm256_blendv_ps(_mm256_setzero_ps(), self, as_signs(bits)) }
+        }
+        unsafe fn keep_from(self, bits: u32, first: usize) -> Self {
+            unsafe {
+                let own = _mm256_sllv_epi32(_mm256_setr_epi32(1, 2, 4, 8, 16, 32, 64, 128), _mm256_set1_epi32(first as i32));
+                let dropped = _mm256_cmpeq_epi32(_mm256_and_si256(_mm256_set1_epi32(bits as i32), own), _mm256_setzero_si256());
+                _mm256_andnot_ps(_mm256_castsi256_ps(dropped), self)
+            }
         }
         unsafe fn positive_bits(self) -> u32 {
             unsafe { _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_NLE_UQ>(self, _mm256_setzero_ps())) as u32 }

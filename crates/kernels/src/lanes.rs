@@ -17,7 +17,7 @@ pub(crate) type Shorts = [i16; LANES];
 /// # Safety
 /// Methods may be called only inside a [`Kernel`](crate::isa::Kernel) whose vector has this type for its lanes.
 pub(crate) trait Lanes: Copy {
-    /// A choice of lanes.
+    /// A choice of lanes. If it is a vector, only each lane's top bit counts.
     type Mask: Copy;
 
     unsafe fn splat(x: u32) -> Self;
@@ -62,6 +62,54 @@ pub(crate) trait Lanes: Copy {
     unsafe fn compress(self, mask: u16, to: &mut Words);
     /// Deals the first words out to the chosen lanes. The others are zero.
     unsafe fn expand(from: &Words, mask: u16) -> Self;
+    /// The lanes whose top bit is set.
+    #[inline(always)]
+    unsafe fn negative(self) -> Self::Mask {
+        unsafe { self.at_least(Self::splat(1 << 31)) }
+    }
+    /// The lanes that are greater than `other`'s, as signed numbers.
+    unsafe fn exceeds(self, other: Self) -> Self::Mask;
+    /// The lanes that are zero.
+    unsafe fn zeros(self) -> Self::Mask;
+    /// How many lanes are chosen.
+    #[inline(always)]
+    unsafe fn count(mask: Self::Mask) -> usize {
+        unsafe { Self::bits(mask) }.count_ones() as usize
+    }
+    /// [`Lanes::bits`] and [`Lanes::mask`] for two vectors at once.
+    #[inline(always)]
+    unsafe fn bits_of_pair([first, second]: [Self::Mask; 2]) -> u32 {
+        unsafe { u32::from(Self::bits(first)) | u32::from(Self::bits(second)) << LANES }
+    }
+    #[inline(always)]
+    unsafe fn pair_of_masks(bits: u32) -> [Self::Mask; 2] {
+        unsafe { [Self::mask(bits as u16), Self::mask((bits >> LANES) as u16)] }
+    }
+    /// [`Lanes::compress`] by a mask that is at hand.
+    #[inline(always)]
+    unsafe fn compress_by(self, mask: Self::Mask, to: &mut Words) {
+        unsafe { self.compress(Self::bits(mask), to) }
+    }
+    /// Deals the first words out to the chosen lanes. The others stay.
+    #[inline(always)]
+    unsafe fn refill(self, mask: Self::Mask, from: &Words) -> Self {
+        unsafe { Self::select(mask, Self::expand(from, Self::bits(mask)), self) }
+    }
+    /// Shifts all lanes alike.
+    #[inline(always)]
+    unsafe fn shl_by(self, bits: u32) -> Self {
+        unsafe { self.shl(Self::splat(bits)) }
+    }
+    #[inline(always)]
+    unsafe fn shr_by(self, bits: u32) -> Self {
+        unsafe { self.shr(Self::splat(bits)) }
+    }
+    /// The same lanes, of which the compiler then knows nothing. It takes no instruction. A compiler that knows a shift's
+    /// range makes three of it, and one that sees a sum's terms may add them up long before it is sure to be needed.
+    #[inline(always)]
+    unsafe fn opaque(self) -> Self {
+        self
+    }
     /// The greater of each pair, as unsigned numbers.
     unsafe fn greater(self, other: Self) -> Self;
     /// The lesser and the greater of each pair, as signed numbers.
@@ -151,6 +199,8 @@ impl Lanes for Words {
         fn interleave(self, other: Self) -> [Self; 2] { [0, 8].map(|half| each(|i| [self, other][i % 2][half + i / 2])) }
         fn signs(self) -> Self { each(|i| (self[i] as i32 >> 31) as u32) }
         fn at_least(self, other: Self) -> u16 { (0..LANES).map(|i| u16::from(self[i] >= other[i]) << i).sum() }
+        fn exceeds(self, other: Self) -> u16 { (0..LANES).map(|i| u16::from(self[i] as i32 > other[i] as i32) << i).sum() }
+        fn zeros(self) -> u16 { !self.at_least([1; LANES]) }
         fn mask(bits: u16) -> u16 { bits }
         fn bits(mask: u16) -> u16 { mask }
         fn select(mask: u16, chosen: Self, others: Self) -> Self {
@@ -181,6 +231,22 @@ mod x86 {
     use std::mem::transmute;
 
     use super::{Bytes, Lanes, Shorts, Words, rank};
+
+    macro_rules! opaque {
+        ($name:ident, $type:ty, $feature:literal, $class:ident) => {
+            #[inline]
+            #[target_feature(enable = $feature)]
+            fn $name(mut register: $type) -> $type {
+                // SAFETY: it is only a comment.
+                unsafe {
+                    std::arch::asm!("/* {0} */", inout($class) register, options(pure, nomem, nostack, preserves_flags))
+                };
+                register
+            }
+        };
+    }
+    opaque!(opaque_whole, __m512i, "avx512f", zmm_reg);
+    opaque!(opaque_half, __m256i, "avx2", ymm_reg);
 
     impl Lanes for __m512i {
         type Mask = u16;
@@ -216,6 +282,12 @@ mod x86 {
             }
             fn signs(self) -> Self { _mm512_srai_epi32::<31>(self) }
             fn at_least(self, other: Self) -> u16 { _mm512_cmpge_epu32_mask(self, other) }
+            fn exceeds(self, other: Self) -> u16 { _mm512_cmpgt_epi32_mask(self, other) }
+            fn zeros(self) -> u16 { _mm512_testn_epi32_mask(self, self) }
+            fn refill(self, mask: u16, from: &Words) -> Self { _mm512_mask_expand_epi32(self, mask, Self::load(from)) }
+            fn shl_by(self, bits: u32) -> Self { self.shl(Self::splat(bits).opaque()) }
+            fn shr_by(self, bits: u32) -> Self { self.shr(Self::splat(bits).opaque()) }
+            fn opaque(self) -> Self { opaque_whole(self) }
             fn mask(bits: u16) -> u16 { bits }
             fn bits(mask: u16) -> u16 { mask }
             fn select(mask: u16, chosen: Self, others: Self) -> Self { _mm512_mask_blend_epi32(mask, others, chosen) }
@@ -257,17 +329,40 @@ mod x86 {
     };
 
     #[inline(always)]
-    unsafe fn reorder(half: __m256i, order: &[u8; 8]) -> __m256i {
+    unsafe fn order(way: usize, mask: u8) -> __m256i {
+        unsafe { _mm256_cvtepi8_epi32(_mm_loadl_epi64(ORDERS[way][usize::from(mask)].as_ptr().cast())) }
+    }
+
+    /// The bits of each half of a mask.
+    #[inline(always)]
+    unsafe fn bytes_of([low, high]: [__m256i; 2]) -> [u8; 2] {
         unsafe {
-            _mm256_permutevar8x32_epi32(half, _mm256_cvtepu8_epi32(_mm_loadl_epi64(order.as_ptr().cast())))
+            [
+                _mm256_movemask_ps(_mm256_castsi256_ps(low)) as u8,
+                _mm256_movemask_ps(_mm256_castsi256_ps(high)) as u8,
+            ]
         }
     }
 
     #[inline(always)]
-    unsafe fn deal(half: __m256i, mask: u8) -> __m256i {
+    unsafe fn compress_halves(halves: [__m256i; 2], [low, high]: [u8; 2], to: &mut Words) {
         unsafe {
-            let order = _mm256_cvtepi8_epi32(_mm_loadl_epi64(ORDERS[1][usize::from(mask)].as_ptr().cast()));
-            _mm256_blendv_epi8(_mm256_permutevar8x32_epi32(half, order), _mm256_setzero_si256(), order)
+            let (first, second) = (to.as_mut_ptr(), to.as_mut_ptr().add(low.count_ones() as usize));
+            _mm256_storeu_si256(first.cast(), _mm256_permutevar8x32_epi32(halves[0], order(0, low)));
+            _mm256_storeu_si256(second.cast(), _mm256_permutevar8x32_epi32(halves[1], order(0, high)));
+        }
+    }
+
+    /// Deals the first words out to the chosen lanes, and gives the others those of `others`.
+    #[inline(always)]
+    unsafe fn expand_halves(from: &Words, [low, high]: [u8; 2], others: [__m256i; 2]) -> [__m256i; 2] {
+        unsafe {
+            let ([first, second], orders) = ([0, low.count_ones() as usize], [order(1, low), order(1, high)]);
+            let dealt = [
+                _mm256_permutevar8x32_epi32(_mm256_loadu_si256(from.as_ptr().add(first).cast()), orders[0]),
+                _mm256_permutevar8x32_epi32(_mm256_loadu_si256(from.as_ptr().add(second).cast()), orders[1]),
+            ];
+            Lanes::select(orders, others, dealt)
         }
     }
 
@@ -344,30 +439,36 @@ mod x86 {
                 let most = halves!(_mm256_max_epu32, self, other);
                 halves!(_mm256_cmpeq_epi32, most, self)
             }
-            fn mask(bits: u16) -> Self {
-                let to_top = Self::load(&std::array::from_fn(|lane| 31 - lane as u32));
-                Self::splat(bits.into()).shl(to_top).signs()
+            fn negative(self) -> Self { self }
+            fn exceeds(self, other: Self) -> Self { halves!(_mm256_cmpgt_epi32, self, other) }
+            fn zeros(self) -> Self { halves!(_mm256_cmpeq_epi32, self, Self::splat(0)) }
+            fn mask(bits: u16) -> Self { Self::pair_of_masks(bits.into())[0] }
+            fn pair_of_masks(bits: u32) -> [Self; 2] {
+                let (bits, to_top) = (Self::splat(bits), Self::load(&std::array::from_fn(|lane| 31 - lane as u32)));
+                [bits.shl(to_top), bits.shl(to_top.sub(Self::splat(16)))]
             }
-            fn bits(mask: Self) -> u16 {
-                let floats = halves!(_mm256_castsi256_ps, mask);
-                let [low, high] = halves!(_mm256_movemask_ps, floats);
-                (low | high << 8) as u16
+            fn bits(mask: Self) -> u16 { u16::from_le_bytes(bytes_of(mask)) }
+            fn count(mask: Self) -> usize {
+                let [low, high] = bytes_of(mask);
+                (low.count_ones() + high.count_ones()) as usize
             }
+            fn bits_of_pair(masks: [Self; 2]) -> u32 {
+                let [[a, b], [c, d]] = masks;
+                let bytes = _mm256_packs_epi16(_mm256_packs_epi32(a, b), _mm256_packs_epi32(c, d));
+                let in_order = _mm256_permutevar8x32_epi32(opaque_half(bytes), _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
+                _mm256_movemask_epi8(in_order) as u32
+            }
+            fn shl_by(self, bits: u32) -> Self { halves!(_mm256_sll_epi32, self, [_mm_cvtsi32_si128(bits as i32); 2]) }
+            fn shr_by(self, bits: u32) -> Self { halves!(_mm256_srl_epi32, self, [_mm_cvtsi32_si128(bits as i32); 2]) }
+            fn opaque(self) -> Self { halves!(opaque_half, self) }
             fn select(mask: Self, chosen: Self, others: Self) -> Self {
                 let [others, chosen, mask] = transmute::<[Self; 3], [[__m256; 2]; 3]>([others, chosen, mask]);
                 transmute::<[__m256; 2], Self>(halves!(_mm256_blendv_ps, others, chosen, mask))
             }
-            fn compress(self, mask: u16, to: &mut Words) {
-                let ([low, high], to) = (mask.to_le_bytes(), to.as_mut_ptr());
-                _mm256_storeu_si256(to.cast(), reorder(self[0], &ORDERS[0][usize::from(low)]));
-                let second = to.add(low.count_ones() as usize);
-                _mm256_storeu_si256(second.cast(), reorder(self[1], &ORDERS[0][usize::from(high)]));
-            }
-            fn expand(from: &Words, mask: u16) -> Self {
-                let ([low, high], from) = (mask.to_le_bytes(), from.as_ptr());
-                let [first, second] = halves!(_mm256_loadu_si256, [from.cast(), from.add(low.count_ones() as usize).cast()]);
-                [deal(first, low), deal(second, high)]
-            }
+            fn compress(self, mask: u16, to: &mut Words) { compress_halves(self, mask.to_le_bytes(), to) }
+            fn compress_by(self, mask: Self, to: &mut Words) { compress_halves(self, bytes_of(mask), to) }
+            fn expand(from: &Words, mask: u16) -> Self { expand_halves(from, mask.to_le_bytes(), Self::splat(0)) }
+            fn refill(self, mask: Self, from: &Words) -> Self { expand_halves(from, bytes_of(mask), self) }
             fn greater(self, other: Self) -> Self { halves!(_mm256_max_epu32, self, other) }
             fn lesser_signed(self, other: Self) -> Self { halves!(_mm256_min_epi32, self, other) }
             fn greater_signed(self, other: Self) -> Self { halves!(_mm256_max_epi32, self, other) }

@@ -160,7 +160,7 @@ impl Sources<'_> {
     /// not `wanted`. Returns its checksum.
     pub fn sum(self, sum: &mut [i32], terms: Range<usize>, scale: Scale, wanted: Wanted) -> i64 {
         let mut checksum = 0;
-        let terms = Gather { sources: self, terms, multiplier: scale.factor(), skipped: () };
+        let terms = Gather::new(self, terms, scale, ());
         Isa::chosen().run(Sum { terms, sum, wanted, checksum: &mut checksum });
         checksum
     }
@@ -175,7 +175,7 @@ impl Sources<'_> {
         peaks: &[f32],
     ) -> i64 {
         let mut checksum = 0;
-        let terms = Gather { sources: self, terms, multiplier: scale.factor(), skipped: peaks };
+        let terms = Gather::new(self, terms, scale, peaks);
         Isa::chosen().run(Sum { terms, sum, wanted, checksum: &mut checksum });
         checksum
     }
@@ -238,58 +238,62 @@ impl<'l, L: FnMut(usize) -> SweptList<'l>> Kernel for Sweep<'_, L> {
     #[inline(always)]
     fn run<V: Vector>(self) {
         // The usual case is compiled for its length.
-        let (first, end) = (self.columns.start / SWEEP_COLUMNS * SWEEP_COLUMNS, self.columns.end);
-        assert_eq!(first, self.columns.start);
-        if end > first && end - first == SWEEP_COLUMNS {
-            self.make::<V>(first..first + SWEEP_COLUMNS)
+        let (first, count) = (self.columns.start / SWEEP_COLUMNS * SWEEP_COLUMNS, self.columns.len());
+        assert!(first == self.columns.start && count <= SWEEP_COLUMNS && first + count <= self.width);
+        if count == SWEEP_COLUMNS && self.width.is_multiple_of(LINE_WORDS) {
+            self.make::<V>(first, SWEEP_COLUMNS)
         } else {
-            self.make::<V>(first..end)
+            self.make::<V>(first, count)
         }
     }
 }
 
 impl<'l, L: FnMut(usize) -> SweptList<'l>> Sweep<'_, L> {
+    /// Makes so many columns from the `first`.
     #[inline(always)]
-    fn make<V: Vector>(self, columns: Range<usize>) {
-        let (Self { sources, totals, adds, width, mut list_of, swept, .. }, mut checksum) = (self, 0);
+    fn make<V: Vector>(self, first: usize, count: usize) {
+        let Self { sources, totals, adds, width, mut list_of, swept, .. } = self;
+        let (mut checksum, mut lanes, mut sums_in_lanes) = (0, no_halves::<V>(), 0);
+        let prefetcher = Prefetcher::chosen();
         // SAFETY: these are the kernel's own registers, and each part is a whole one.
         unsafe {
             let (mut replaced, mut rest, mut before) = (V::splat(0.0), 0i32, [0; SWEEP_COLUMNS]);
-            let (mut lanes, mut sums_in_lanes) = (no_halves::<V>(), 0);
             for (row, sum) in totals.chunks_exact_mut(width).enumerate() {
-                let SweptList { terms, scale, wanted, mut wide } = list_of(row);
-                prefetch(sum.as_ptr().wrapping_add(TOTALS_AHEAD * width + columns.start), columns.len());
-                let parts = sum[columns.clone()].chunks_exact(V::LANES);
+                let SweptList { terms, scale, wanted, wide } = list_of(row);
+                prefetcher.fetch(sum.as_ptr().wrapping_add(TOTALS_AHEAD * width + first), count);
+                let parts = sum[first..][..count].chunks_exact(V::LANES);
                 rest = parts.remainder().iter().fold(rest, |rest, &x| rest.wrapping_add(x));
                 for part in parts {
                     replaced = replaced.add_integers(V::load(part.as_ptr().cast()));
                 }
+                let mut wide = wide.map(|wide| &mut wide[first..][..count]);
                 if let Some(wide) = &wide {
-                    prefetch(wide.as_ptr().wrapping_add(width + columns.start), columns.len());
+                    prefetcher.fetch(wide.as_ptr().wrapping_add(width), count);
                 }
                 if adds {
-                    before[..columns.len()].copy_from_slice(&sum[columns.clone()]);
+                    before[..count].copy_from_slice(&sum[first..][..count]);
                 }
                 let mut left = if scale.is_finite() { terms } else { 0..0 };
                 loop {
                     let terms = left.start..left.end.min(left.start + NARROW_TERMS);
                     left.start = terms.end;
-                    let terms = Gather { sources, terms, multiplier: scale.factor(), skipped: () };
-                    Sum { terms, sum, wanted, checksum: &mut 0 }.make_some(columns.clone(), &mut lanes);
+                    let terms =
+                        Gather { sources, terms, multiplier: scale.factor(), skipped: (), prefetcher };
+                    Sum { terms, sum, wanted, checksum: &mut 0 }.make_some(first, count, &mut lanes);
                     sums_in_lanes += 1;
                     if sums_in_lanes % (CHECKED_AT_ONCE / SWEEP_COLUMNS) == 0 {
                         checksum += total_of(std::mem::replace(&mut lanes, no_halves()));
                     }
                     if let Some(wide) = &mut wide {
-                        widen(&mut wide[columns.clone()], &sum[columns.clone()]);
-                        sum[columns.clone()].fill(0);
+                        widen(wide, &sum[first..][..count]);
+                        sum[first..][..count].fill(0);
                     }
                     if left.is_empty() {
                         break;
                     }
                 }
                 if adds {
-                    add_narrow(&mut sum[columns.clone()], &before);
+                    add_narrow(&mut sum[first..][..count], &before);
                 }
             }
             checksum += total_of(lanes);
@@ -374,9 +378,15 @@ struct Gather<'a, S> {
     terms: Range<usize>,
     multiplier: f32,
     skipped: S,
+    prefetcher: Prefetcher,
 }
 
-impl<S: Skipped> Gather<'_, S> {
+impl<'a, S: Skipped> Gather<'a, S> {
+    #[inline(always)]
+    fn new(sources: Sources<'a>, terms: Range<usize>, scale: Scale, skipped: S) -> Self {
+        Self { sources, terms, multiplier: scale.factor(), skipped, prefetcher: Prefetcher::chosen() }
+    }
+
     /// Adds up some `columns` of rows of this `width`. If they are `WHOLE`, they fill `N` registers and their cache lines.
     #[inline(always)]
     fn add_up<V: Vector, const N: usize, const WHOLE: bool>(
@@ -386,32 +396,33 @@ impl<S: Skipped> Gather<'_, S> {
         prefetcher: Prefetcher,
     ) -> [V; N] {
         let (Sources { rows, list }, Range { start, end }) = (self.sources, self.terms.clone());
-        let count = if WHOLE { N * V::LANES } else { columns.len() };
-        let ahead = (prefetcher.words_ahead() / (N * V::LANES)).min(MOST_EDGES_AHEAD);
-        let [own, near, far] = [0, EDGES_TO_LIFT, S::STRIDE * ahead]
-            .map(|ahead| &list[start + ahead.min(list.len() - end)..][..end - start]);
+        let (count, terms) = (if WHOLE { N * V::LANES } else { columns.len() }, &list[start..end]);
+        let ahead = S::STRIDE * (prefetcher.words_ahead() / (N * V::LANES)).min(MOST_EDGES_AHEAD);
+        let (near, far) = (EDGES_TO_LIFT.min(list.len() - end), ahead.min(list.len() - end));
         let (first, beyond) = (
             rows.as_ptr().wrapping_add(columns.start),
             (rows.len() + 1).saturating_sub(columns.start + count),
         );
-        // SAFETY: these are the kernel's own registers, and each row's columns are found to be within the matrix.
+        // SAFETY: these are the kernel's own registers, the list goes on for as far as it looks ahead, and each row's
+        // columns are found to be within the matrix.
         unsafe {
             let (mut sums, multiplier) = ([V::splat(0.0); N], V::splat(self.multiplier));
-            for term in 0..end - start {
-                if !self.skipped.has(far[term]) {
-                    let far = first.wrapping_add(far[term] as usize * width);
+            for (&row, term) in terms.iter().zip(start..) {
+                let later = |ahead: usize| *list.get_unchecked(term + ahead);
+                if !self.skipped.has(later(far)) {
+                    let far = first.wrapping_add(later(far) as usize * width);
                     prefetcher.fetch(far, N * V::LANES);
                     if !WHOLE && !width.is_multiple_of(LINE_WORDS) {
                         prefetcher.fetch(far.wrapping_add(count - 1), 1);
                     }
                 }
-                if self.skipped.has(own[term]) {
+                if self.skipped.has(row) {
                     continue;
                 }
                 if S::STRIDE == 1 {
-                    prefetcher.lift(first.wrapping_add(near[term] as usize * width), N * V::LANES);
+                    prefetcher.lift(first.wrapping_add(later(near) as usize * width), N * V::LANES);
                 }
-                let offset = own[term] as usize * width;
+                let offset = row as usize * width;
                 assert!(offset < beyond, "a list names a row that the matrix lacks");
                 let row = std::slice::from_raw_parts(first.add(offset), count);
                 for (i, sum) in sums.iter_mut().enumerate() {
@@ -431,8 +442,8 @@ impl<S: Skipped> Gather<'_, S> {
 impl<V: Vector, S: Skipped> Terms<V> for Gather<'_, S> {
     #[inline(always)]
     fn columns<const N: usize>(&self, sum: &[i32], columns: Range<usize>) -> [V; N] {
-        let (width, prefetcher) = (sum.len(), Prefetcher::chosen());
-        let is_whole = columns.len() == N * V::LANES && width.is_multiple_of(LINE_WORDS);
+        let (width, prefetcher) = (sum.len(), self.prefetcher);
+        let is_whole = columns.end - columns.start == N * V::LANES && width.is_multiple_of(LINE_WORDS);
         // The usual cases have loops of their own, which decide nothing for each term.
         match S::STRIDE == 1 && (N * V::LANES).is_multiple_of(SWEEP_COLUMNS) && is_whole {
             true if prefetcher == Prefetcher::NEAR => {
@@ -453,34 +464,32 @@ pub(crate) struct Sum<'a, T> {
 }
 
 impl<T> Sum<'_, T> {
-    /// Makes up to `N` registers' worth of columns from the first that is `left`, and returns the next. Each lane adds up its
-    /// words in `all`, and their high halves in `high`.
+    /// Makes so many columns from the `first`, which take `N` registers. Each lane adds up its words in `all`, and
+    /// their high halves in `high`.
     #[inline(always)]
-    fn columns<V: Vector, const N: usize>(&mut self, left: Range<usize>, [all, high]: &mut [V; 2]) -> usize
+    fn columns<V: Vector, const N: usize>(&mut self, first: usize, count: usize, [all, high]: &mut [V; 2])
     where
         T: Terms<V>,
     {
-        let (column, end) = (left.start, left.end.min(left.start + N * V::LANES));
-        let mut sums = self.terms.columns::<N>(self.sum, column..end);
-        let out: *mut f32 = self.sum[column..end].as_mut_ptr().cast();
+        let mut sums = self.terms.columns::<N>(self.sum, first..first + count);
+        let out: *mut f32 = self.sum[first..][..count].as_mut_ptr().cast();
         // SAFETY: only the last register is partly beyond the sum.
         unsafe {
             if let Some(wanted) = self.wanted {
+                let words = &wanted[first / 32..][..(N * V::LANES).div_ceil(32)];
                 for (i, sum) in sums.iter_mut().enumerate() {
-                    let first = column + i * V::LANES;
-                    *sum = sum.keep(wanted[first / 32] >> (first % 32));
+                    *sum = sum.keep_from(words[i * V::LANES / 32], i * V::LANES % 32);
                 }
             }
             for (i, &sum) in sums.iter().enumerate() {
-                if i + 1 < N || end == column + N * V::LANES {
+                if i + 1 < N || count == N * V::LANES {
                     sum.store(out.add(i * V::LANES));
                 } else {
-                    sum.store_first(out.add(i * V::LANES), end - column - i * V::LANES);
+                    sum.store_first(out.add(i * V::LANES), count - i * V::LANES);
                 }
                 (*all, *high) = (all.add_integers(sum), high.add_integers(sum.high_halves()));
             }
         }
-        end
     }
 
     /// Makes all columns. It must be inlined into a kernel whose registers are `V`.
@@ -492,29 +501,35 @@ impl<T> Sum<'_, T> {
         let width = self.sum.len();
         for first in (0..width).step_by(CHECKED_AT_ONCE) {
             let mut lanes = no_halves::<V>();
-            self.make_some(first..width.min(first + CHECKED_AT_ONCE), &mut lanes);
+            self.make_some(first, CHECKED_AT_ONCE.min(width - first), &mut lanes);
             *self.checksum += total_of(lanes);
         }
     }
 
-    /// Makes some, which start on a register. Their checksum is added to `lanes` alone.
+    /// Makes so many from the `first`, which is a multiple of 32. Their checksum is added to `lanes` alone.
     #[inline(always)]
-    fn make_some<V: Vector>(&mut self, Range { start: mut column, end }: Range<usize>, lanes: &mut [V; 2])
+    fn make_some<V: Vector>(&mut self, mut first: usize, mut count: usize, lanes: &mut [V; 2])
     where
         T: Terms<V>,
     {
-        while column < end {
-            column = match (end - column).div_ceil(V::LANES) {
-                16.. if V::ROOMY => self.columns::<V, 16>(column..end, lanes),
-                8.. => self.columns::<V, 8>(column..end, lanes),
-                7 => self.columns::<V, 7>(column..end, lanes),
-                6 => self.columns::<V, 6>(column..end, lanes),
-                5 => self.columns::<V, 5>(column..end, lanes),
-                4 => self.columns::<V, 4>(column..end, lanes),
-                3 => self.columns::<V, 3>(column..end, lanes),
-                2 => self.columns::<V, 2>(column..end, lanes),
-                _ => self.columns::<V, 1>(column..end, lanes),
-            };
+        while V::ROOMY && count >= 16 * V::LANES {
+            self.columns::<V, 16>(first, 16 * V::LANES, lanes);
+            (first, count) = (first + 16 * V::LANES, count - 16 * V::LANES);
+        }
+        while count >= 8 * V::LANES {
+            self.columns::<V, 8>(first, 8 * V::LANES, lanes);
+            (first, count) = (first + 8 * V::LANES, count - 8 * V::LANES);
+        }
+        match count.div_ceil(V::LANES) {
+            0 => {}
+            1 => self.columns::<V, 1>(first, count, lanes),
+            2 => self.columns::<V, 2>(first, count, lanes),
+            3 => self.columns::<V, 3>(first, count, lanes),
+            4 => self.columns::<V, 4>(first, count, lanes),
+            5 => self.columns::<V, 5>(first, count, lanes),
+            6 => self.columns::<V, 6>(first, count, lanes),
+            7 => self.columns::<V, 7>(first, count, lanes),
+            _ => self.columns::<V, 8>(first, count, lanes),
         }
     }
 }
@@ -708,12 +723,7 @@ mod tests {
             let plain: Vec<i32> = (0..width).map(|c| list[5..68].iter().map(|s| term(s, c)).sum()).collect();
             for isa in Isa::all() {
                 let (mut sum, mut checksum) = (vec![-1; width], 0);
-                let terms = Gather {
-                    sources: Sources { rows: &rows, list: &list },
-                    terms: 5..68,
-                    multiplier,
-                    skipped: (),
-                };
+                let terms = Gather::new(Sources { rows: &rows, list: &list }, 5..68, Scale::holding(1.0), ());
                 isa.run(Sum { terms, sum: &mut sum, wanted: None, checksum: &mut checksum });
                 assert_eq!((checksum, &sum), (checksum::narrow(&plain), &plain), "{isa:?}");
             }
@@ -769,7 +779,7 @@ mod tests {
         let due = Sources { rows: &rows, list: &read }.sum(&mut plain, 0..read.len(), scale, None);
         for isa in Isa::all() {
             let (sources, mut sum, mut checksum) = (Sources { rows: &rows, list: &list }, vec![-1; width], 0);
-            let terms = Gather { sources, terms: 5..68, multiplier: scale.factor(), skipped: &peaks[..] };
+            let terms = Gather::new(sources, 5..68, scale, &peaks[..]);
             isa.run(Sum { terms, sum: &mut sum, wanted: None, checksum: &mut checksum });
             assert_eq!((checksum, &sum), (due, &plain), "{isa:?}");
         }

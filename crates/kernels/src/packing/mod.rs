@@ -188,6 +188,7 @@ impl<const COLUMNS: usize, const PREDICTED: bool> Change for Known<Push<'_>, COL
     fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, learning: &mut Learning) {
         let Push { words, note, piece: Piece { index, wanted, reference, .. } } = self.0;
         let words = if COLUMNS > 0 { &words[..COLUMNS] } else { words };
+        stack.fetch(1);
         if let Some((note, bits)) = note {
             stack.push_one(note, bits);
         }
@@ -211,6 +212,7 @@ impl<const COLUMNS: usize, const PREDICTED: bool> Change for Known<Pop<'_>, COLU
         let Pop { sums, note, piece: Piece { index, wanted, reference, .. } } = self.0;
         let sums = if COLUMNS > 0 { &mut sums[..COLUMNS] } else { sums };
         let (masks, mut padded) = (masks_of(wanted, index, sums.len()), None);
+        stack.fetch(-1);
         let is_whole = sums.len().is_multiple_of(LANES);
         let vectors = if is_whole { sums.as_chunks_mut().0 } else { pad(&mut padded, sums) };
         if PREDICTED {

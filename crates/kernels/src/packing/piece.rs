@@ -112,13 +112,41 @@ impl Extent {
 
     #[inline(always)]
     fn of<L: Lanes>(piece: &[Words]) -> Self {
+        let mut reach = Reach::<L>::new();
+        piece.iter().for_each(
+            #[inline(always)]
+            |words| _ = reach.read(words),
+        );
+        reach.extent()
+    }
+}
+
+/// The least and the greatest value so far in each lane.
+struct Reach<L>([L; 2]);
+
+impl<L: Lanes> Reach<L> {
+    #[inline(always)]
+    fn new() -> Self {
+        Self([unsafe { L::splat(0) }; 2])
+    }
+
+    #[inline(always)]
+    fn read(&mut self, words: &Words) -> L {
         unsafe {
-            let [mut least, mut most] = [L::splat(0); 2];
-            for words in piece {
-                (least, most) = (least.lesser_signed(L::load(words)), most.greater_signed(L::load(words)));
+            let ([least, most], values) = (self.0, L::load(words));
+            self.0 = [least.lesser_signed(values).opaque(), most.greater_signed(values).opaque()];
+            values
+        }
+    }
+
+    #[inline(always)]
+    fn extent(self) -> Extent {
+        let [least, most] = self.0;
+        unsafe {
+            Extent {
+                peak: most.greater(least.xor(least.signs())).greatest(),
+                signed: L::count(least.negative()) != 0,
             }
-            let signed = L::bits(least.at_least(L::splat(1 << 31))) != 0;
-            Self { peak: most.greater(least.xor(least.signs())).greatest(), signed }
         }
     }
 }
@@ -135,12 +163,13 @@ pub(super) struct Seen {
 impl Seen {
     #[inline(always)]
     fn of<L: Lanes>(piece: &[Words], wanted: &Masks) -> Self {
-        let (mut nonzero, mut values) = ([0; VECTORS], 0);
-        for (words, mask) in piece.iter().zip(&mut nonzero) {
-            *mask = unsafe { L::bits(L::load(words).at_least(L::splat(1))) };
-            values += mask.count_ones();
+        let (mut pairs, mut values, mut reach) = ([0u32; VECTORS / 2], 0, Reach::<L>::new());
+        for (words, pair) in piece.chunks(2).zip(&mut pairs) {
+            let (first, second) = (reach.read(&words[0]), reach.read(words.get(1).unwrap_or(&[0; LANES])));
+            *pair = unsafe { !L::bits_of_pair([first.zeros(), second.zeros()]) };
+            values += pair.count_ones();
         }
-        Self { nonzero, values, wanted: count(wanted), extent: Extent::of::<L>(piece) }
+        Self { nonzero: bytemuck::cast(pairs), values, wanted: count(wanted), extent: reach.extent() }
     }
 }
 

@@ -5,7 +5,11 @@
 //!
 //! SAFETY, of every block in this file: it is inlined into a kernel whose lanes are `L`.
 
+use crate::isa::Prefetcher;
 use crate::lanes::{LANES, Lanes, Words};
+
+/// About what a piece of float32 sums takes.
+const FETCHED_WORDS: usize = 192;
 
 /// A frame's words so far, and the bits that each lane holds beyond them.
 pub(super) struct Stack<'a, L> {
@@ -36,7 +40,21 @@ impl<L: Lanes> Stack<'_, L> {
     /// The words just above the top.
     #[inline(always)]
     fn above(&mut self) -> &mut Words {
-        self.words[self.len..].first_chunk_mut().expect("the room is for the worst case and a trailer")
+        // With one comparison, as this is in every push and pop.
+        assert!(
+            self.len < self.words.len().saturating_sub(LANES - 1),
+            "the room is for the worst case and a trailer"
+        );
+        // SAFETY: so those words are there.
+        unsafe { &mut *self.words.as_mut_ptr().add(self.len).cast() }
+    }
+
+    /// Asks for the words of a piece that will soon be pushed, or with a negative `way` popped.
+    #[inline(always)]
+    pub fn fetch(&self, way: isize) {
+        let soon =
+            self.words.as_ptr().wrapping_add(self.len).wrapping_offset(2 * way * FETCHED_WORDS as isize);
+        Prefetcher::NEAR.fetch(soon, FETCHED_WORDS);
     }
 
     /// Pushes the low `bits` of each lane, at most 32. The higher ones must be zero.
@@ -44,10 +62,10 @@ impl<L: Lanes> Stack<'_, L> {
     pub fn push(&mut self, values: L, bits: L) {
         unsafe {
             let (word, total) = (self.held.or(values.shl(self.held_bits)), self.held_bits.add(bits));
-            let full = total.at_least(L::splat(32));
-            word.compress(L::bits(full), self.above());
-            self.len += L::bits(full).count_ones() as usize;
-            self.held = L::select(full, values.shr(L::splat(32).sub(self.held_bits)), word);
+            let full = total.exceeds(L::splat(31));
+            word.compress_by(full, self.above());
+            self.len += L::count(full);
+            self.held = L::select(full, values.shr(L::splat(32).sub(self.held_bits).opaque()), word);
             self.held_bits = total.and(L::splat(31));
         }
     }
@@ -56,15 +74,15 @@ impl<L: Lanes> Stack<'_, L> {
     #[inline(always)]
     pub fn pop(&mut self, bits: L) -> L {
         unsafe {
-            let left = self.held_bits.sub(bits);
-            let (lacking, left) = (left.at_least(L::splat(32)), left.and(L::splat(31)));
-            self.len = self.len.saturating_sub(L::bits(lacking).count_ones() as usize);
-            let words = L::expand(self.above(), L::bits(lacking));
-            let (word, high) =
-                (L::select(lacking, words, self.held), L::select(lacking, self.held, L::splat(0)));
+            let beyond = self.held_bits.sub(bits);
+            let (lacking, left) = (beyond.negative(), beyond.and(L::splat(31)));
+            self.len = self.len.saturating_sub(L::count(lacking));
+            // A lane that lacks nothing shifts this out, unless it has no bits left. Then it is the same as `low`.
+            let high = self.held.shl(bits.sub(self.held_bits));
+            let word = self.held.refill(lacking, self.above());
             let low = word.shr(left);
-            (self.held, self.held_bits) = (word.xor(low.shl(left)), left);
-            low.or(high.shl(L::splat(32).sub(left)))
+            (self.held, self.held_bits) = (word.xor(low.opaque().shl(left)), left);
+            low.or(high)
         }
     }
 
@@ -83,19 +101,20 @@ impl<L: Lanes> Stack<'_, L> {
     #[inline(always)]
     pub fn push_alike(&mut self, values: &[Words], count: usize, bits: u32, bias: u32) {
         unsafe {
-            let (width, low) = (L::splat(bits), L::splat(u32::MAX.unbounded_shr(32 - bits)));
-            let (mut word, mut used) = (L::splat(0), L::splat(0));
-            let (words, mut start) = (self.words[self.len..].as_chunks_mut().0, 0);
+            let low = L::splat(u32::MAX.unbounded_shr(32 - bits));
+            let lane_bits = count / LANES * bits as usize;
+            let words = &mut self.words[self.len..].as_chunks_mut().0[..=lane_bits / 32];
+            let (mut word, mut next, mut used) = (L::splat(0), words.as_mut_ptr(), 0);
             for values in &values[..count / LANES] {
-                let (values, total) = (L::load(values).add(L::splat(bias)).and(low), used.add(width));
-                word = word.or(values.shl(used));
-                words[start / 32] = word.words();
-                start += bits as usize;
-                word = word.shl(total.and(L::splat(32))).or(values.shr(L::splat(32).sub(used)));
-                used = total.and(L::splat(31));
+                let (values, total) = (L::load(values).add(L::splat(bias)).and(low), used + bits);
+                word = word.or(values.shl_by(used));
+                // SAFETY: it moves on for each 32 of the lane's bits.
+                *next = word.words();
+                word = word.shl_by(total & 32).or(values.shr_by(32 - used));
+                (next, used) = (next.add(total as usize / 32), total % 32);
             }
-            self.len += start / 32 * LANES;
-            self.push(word, used);
+            self.len += lane_bits / 32 * LANES;
+            self.push(word, L::splat(used));
             let (rest, lanes) = (L::load(&values[count / LANES]).add(L::splat(bias)).and(low), count % LANES);
             self.push(rest.and(in_first(lanes, u32::MAX)), in_first(lanes, bits));
         }
@@ -110,17 +129,14 @@ impl<L: Lanes> Stack<'_, L> {
                 (count / LANES * bits as usize, L::splat(u32::MAX.unbounded_shr(32 - bits)));
             *self.above() = self.pop(L::splat(lane_bits as u32 % 32)).words();
             let Some(first) = self.len.checked_sub(lane_bits / 32 * LANES) else { return };
-            let (words, mut used) = (self.words[first..].as_chunks().0, L::splat(0));
-            for (at, values) in values[..count / LANES].iter_mut().enumerate() {
-                let (start, end) = (at * bits as usize, (at + 1) * bits as usize);
-                let (below, above) = (L::load(&words[start / 32]), L::load(&words[end / 32]));
-                *values = below
-                    .shr(used)
-                    .or(above.shl(L::splat(32).sub(used)))
-                    .and(low)
-                    .sub(L::splat(bias))
-                    .words();
-                used = used.add(L::splat(bits)).and(L::splat(31));
+            let words = &self.words[first..].as_chunks().0[..=lane_bits / 32];
+            let (mut next, mut used) = (words.as_ptr(), 0);
+            for values in &mut values[..count / LANES] {
+                // SAFETY: it moves on for each 32 of the lane's bits.
+                let (total, below) = (used + bits, L::load(&*next));
+                next = next.add(total as usize / 32);
+                let both = below.shr_by(used).or(L::load(&*next).shl_by(32 - used));
+                (*values, used) = (both.and(low).sub(L::splat(bias)).words(), total % 32);
             }
             self.len = first;
         }

@@ -207,13 +207,14 @@ impl<'p, 'o> PartialSums<'_, 'p, 'o> {
         let Accumulator { rows, out, replaced, aside, first_stale, .. } = chunk;
         let (exchange @ &Exchange { part, width, .. }, out) =
             (self.exchange, out.as_mut().expect("they are owned"));
-        let sources = Sources { rows: exchange.x, list: &exchange.routes().local.sources };
+        let (routes, edges) = (exchange.routes(), exchange.edges);
+        let sources = Sources { rows: exchange.x, list: &routes.local.sources };
         let (adds, mut wide_total, mut checksum) = (columns.start < *first_stale, aside.wide_totals(), 0i64);
         *first_stale = columns.end.max(*first_stale);
         let blocks = out.rows.chunks_mut(out.block_words).zip(replaced);
         for ((totals, replaced), first) in blocks.zip(rows.clone().step_by(part.tile_rows)) {
             progress::note();
-            let mut of_long = 0i64;
+            let (mut of_long, vertices) = (0i64, &part.vertices[first..]);
             let swept = sources.sweep(
                 (bytemuck::cast_slice_mut(totals), adds),
                 width,
@@ -221,7 +222,8 @@ impl<'p, 'o> PartialSums<'_, 'p, 'o> {
                 #[inline(always)]
                 |at| {
                     let (list, mut wide) = (List::Local(first + at), wide_total(first + at - rows.start));
-                    let (request, mut terms) = (requests.of(list), exchange.local_terms(first + at));
+                    let (request, own_loops) = (requests.of(list), vertices[at].self_loops);
+                    let mut terms = routes.local_terms(first + at, own_loops, edges);
                     if let Some(wide) = &mut wide
                         && let Some(long) = self.long.sum_of(list)
                     {

@@ -28,7 +28,12 @@ pub(crate) trait Lanes: Copy {
     unsafe fn differing(bytes: &Bytes, from: i8) -> u16;
     /// Each lane as the nearest signed byte.
     unsafe fn narrow(self) -> Bytes;
-    /// The same two for 16-bit integers.
+    /// The same for two vectors at once.
+    #[inline(always)]
+    unsafe fn narrow_pair([first, second]: [Self; 2]) -> [Bytes; 2] {
+        unsafe { [first.narrow(), second.narrow()] }
+    }
+    /// Widening and narrowing for 16-bit integers.
     unsafe fn widen_i16(from: &Shorts) -> Self;
     unsafe fn narrow_i16(self) -> Shorts;
     unsafe fn add(self, other: Self) -> Self;
@@ -328,41 +333,48 @@ mod x86 {
         orders
     };
 
+    /// The bits of each half of a mask, which are under 256.
+    type Choices = [usize; 2];
+
     #[inline(always)]
-    unsafe fn order(way: usize, mask: u8) -> __m256i {
-        unsafe { _mm256_cvtepi8_epi32(_mm_loadl_epi64(ORDERS[way][usize::from(mask)].as_ptr().cast())) }
+    unsafe fn orders(way: usize, [low, high]: Choices) -> [__m256i; 2] {
+        let [low, high] = [ORDERS[way][low % 256].as_ptr().cast(), ORDERS[way][high % 256].as_ptr().cast()];
+        unsafe { [_mm256_cvtepi8_epi32(_mm_loadl_epi64(low)), _mm256_cvtepi8_epi32(_mm_loadl_epi64(high))] }
     }
 
-    /// The bits of each half of a mask.
     #[inline(always)]
-    unsafe fn bytes_of([low, high]: [__m256i; 2]) -> [u8; 2] {
+    fn choices(bits: u16) -> Choices {
+        [usize::from(bits) % 256, usize::from(bits) / 256]
+    }
+
+    #[inline(always)]
+    unsafe fn choices_of([low, high]: [__m256i; 2]) -> Choices {
         unsafe {
             [
-                _mm256_movemask_ps(_mm256_castsi256_ps(low)) as u8,
-                _mm256_movemask_ps(_mm256_castsi256_ps(high)) as u8,
+                _mm256_movemask_ps(_mm256_castsi256_ps(low)) as u32 as usize,
+                _mm256_movemask_ps(_mm256_castsi256_ps(high)) as u32 as usize,
             ]
         }
     }
 
     #[inline(always)]
-    unsafe fn compress_halves(halves: [__m256i; 2], [low, high]: [u8; 2], to: &mut Words) {
+    unsafe fn compress_halves(halves: [__m256i; 2], choices: Choices, to: &mut Words) {
         unsafe {
-            let (first, second) = (to.as_mut_ptr(), to.as_mut_ptr().add(low.count_ones() as usize));
-            _mm256_storeu_si256(first.cast(), _mm256_permutevar8x32_epi32(halves[0], order(0, low)));
-            _mm256_storeu_si256(second.cast(), _mm256_permutevar8x32_epi32(halves[1], order(0, high)));
+            let (orders, first) = (orders(0, choices), to.as_mut_ptr());
+            _mm256_storeu_si256(first.cast(), _mm256_permutevar8x32_epi32(halves[0], orders[0]));
+            let second = first.add(choices[0].count_ones() as usize);
+            _mm256_storeu_si256(second.cast(), _mm256_permutevar8x32_epi32(halves[1], orders[1]));
         }
     }
 
-    /// Deals the first words out to the chosen lanes, and gives the others those of `others`.
+    /// Deals the first words out to the chosen lanes. The others get any, and are negative in the second result.
     #[inline(always)]
-    unsafe fn expand_halves(from: &Words, [low, high]: [u8; 2], others: [__m256i; 2]) -> [__m256i; 2] {
+    unsafe fn expand_halves(from: &Words, choices: Choices) -> [[__m256i; 2]; 2] {
         unsafe {
-            let ([first, second], orders) = ([0, low.count_ones() as usize], [order(1, low), order(1, high)]);
-            let dealt = [
-                _mm256_permutevar8x32_epi32(_mm256_loadu_si256(from.as_ptr().add(first).cast()), orders[0]),
-                _mm256_permutevar8x32_epi32(_mm256_loadu_si256(from.as_ptr().add(second).cast()), orders[1]),
-            ];
-            Lanes::select(orders, others, dealt)
+            let (orders, first) = (orders(1, choices).opaque(), from.as_ptr());
+            let second = first.add(choices[0].count_ones() as usize);
+            let low = _mm256_permutevar8x32_epi32(_mm256_loadu_si256(first.cast()), orders[0]);
+            [[low, _mm256_permutevar8x32_epi32(_mm256_loadu_si256(second.cast()), orders[1])], orders]
         }
     }
 
@@ -447,16 +459,21 @@ mod x86 {
                 let (bits, to_top) = (Self::splat(bits), Self::load(&std::array::from_fn(|lane| 31 - lane as u32)));
                 [bits.shl(to_top), bits.shl(to_top.sub(Self::splat(16)))]
             }
-            fn bits(mask: Self) -> u16 { u16::from_le_bytes(bytes_of(mask)) }
+            fn bits(mask: Self) -> u16 {
+                let [low, high] = choices_of(mask);
+                (low | high << 8) as u16
+            }
             fn count(mask: Self) -> usize {
-                let [low, high] = bytes_of(mask);
-                (low.count_ones() + high.count_ones()) as usize
+                let [low, high] = choices_of(mask);
+                low.count_ones() as usize + high.count_ones() as usize
+            }
+            fn narrow_pair([[a, b], [c, d]]: [Self; 2]) -> [Bytes; 2] {
+                let bytes = _mm256_packs_epi16(_mm256_packs_epi32(a, b), _mm256_packs_epi32(c, d));
+                let order = _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7);
+                transmute::<__m256i, [Bytes; 2]>(_mm256_permutevar8x32_epi32(opaque_half(bytes), order))
             }
             fn bits_of_pair(masks: [Self; 2]) -> u32 {
-                let [[a, b], [c, d]] = masks;
-                let bytes = _mm256_packs_epi16(_mm256_packs_epi32(a, b), _mm256_packs_epi32(c, d));
-                let in_order = _mm256_permutevar8x32_epi32(opaque_half(bytes), _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
-                _mm256_movemask_epi8(in_order) as u32
+                _mm256_movemask_epi8(transmute::<[Bytes; 2], __m256i>(Self::narrow_pair(masks))) as u32
             }
             fn shl_by(self, bits: u32) -> Self { halves!(_mm256_sll_epi32, self, [_mm_cvtsi32_si128(bits as i32); 2]) }
             fn shr_by(self, bits: u32) -> Self { halves!(_mm256_srl_epi32, self, [_mm_cvtsi32_si128(bits as i32); 2]) }
@@ -465,10 +482,15 @@ mod x86 {
                 let [others, chosen, mask] = transmute::<[Self; 3], [[__m256; 2]; 3]>([others, chosen, mask]);
                 transmute::<[__m256; 2], Self>(halves!(_mm256_blendv_ps, others, chosen, mask))
             }
-            fn compress(self, mask: u16, to: &mut Words) { compress_halves(self, mask.to_le_bytes(), to) }
-            fn compress_by(self, mask: Self, to: &mut Words) { compress_halves(self, bytes_of(mask), to) }
-            fn expand(from: &Words, mask: u16) -> Self { expand_halves(from, mask.to_le_bytes(), Self::splat(0)) }
-            fn refill(self, mask: Self, from: &Words) -> Self { expand_halves(from, bytes_of(mask), self) }
+            fn compress(self, mask: u16, to: &mut Words) { compress_halves(self, choices(mask), to) }
+            fn compress_by(self, mask: Self, to: &mut Words) { compress_halves(self, choices_of(mask), to) }
+            fn expand(from: &Words, mask: u16) -> Self {
+                let [dealt, others] = expand_halves(from, choices(mask));
+                Self::select(others, Self::splat(0), dealt)
+            }
+            fn refill(self, mask: Self, from: &Words) -> Self {
+                Self::select(mask, expand_halves(from, choices_of(mask))[0], self)
+            }
             fn greater(self, other: Self) -> Self { halves!(_mm256_max_epu32, self, other) }
             fn lesser_signed(self, other: Self) -> Self { halves!(_mm256_min_epi32, self, other) }
             fn greater_signed(self, other: Self) -> Self { halves!(_mm256_max_epi32, self, other) }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use crate::checksum::{CHECKED_AT_ONCE, Halves};
-use crate::isa::{Isa, Kernel, Prefetcher, Vector, prefetch, vectorized};
+use crate::isa::{Isa, Kernel, Prefetcher, Vector, vectorized};
 use crate::packing::Wanted;
 use crate::quantized::Bits;
 
@@ -767,6 +767,28 @@ mod tests {
             totals.iter_mut().zip(before).filter(|_| adds).for_each(|(sum, x)| *sum = sum.wrapping_sub(x));
             widen(&mut wide, &totals);
             assert_eq!((wide, left), (plain, Swept::default()), "{isa:?} {width}");
+        }
+    }
+
+    #[test]
+    fn a_total_in_two_parts_is_narrow_just_when_it_fits_and_finishes_alike() {
+        let (least, most, scale) = (i64::from(i32::MIN), i64::from(i32::MAX), [Scale::holding(1.0)]);
+        for (total, part) in [least - 1, least, -1, most, most + 1, 1 << 40]
+            .into_iter()
+            .flat_map(|it| [(it, -5), (it, i32::MAX)])
+        {
+            let (mut wide, mut narrow, mut whole) = ([7; 20], [1; 20], [8; 20]);
+            (wide[17], narrow[17], whole[17]) = (total - i64::from(part), part, total);
+            let fits = join(&mut wide, &mut narrow);
+            assert_eq!((fits, wide), ((least..=most).contains(&total), whole));
+            let (row, wide, mut due) =
+                (bytemuck::cast_slice_mut(&mut narrow), (!fits).then_some(&wide[..]), [0.0; 20]);
+            let tried = try_finishing([row, &mut [0.0; 20]], wide, &scale, None);
+            assert_eq!(
+                [tried, finish(row, wide, &scale, None)],
+                [finish(&mut due, Some(&whole), &scale, None); 2]
+            );
+            assert_eq!(row, due);
         }
     }
 

@@ -5,7 +5,7 @@
 use super::piece::{Seen, count};
 use super::reference::Remembered;
 use super::stack::{Stack, in_first};
-use super::{Masks, VECTORS};
+use super::{Masks, combined};
 use crate::lanes::{LANES, Lanes};
 
 /// A flip is its place in its vector, and a bit that says whether that vector has another.
@@ -50,7 +50,7 @@ impl Hints<'_> {
         } else {
             *self.usual.unwrap_or(self.wanted)
         };
-        Some(std::array::from_fn(|at| columns[at] & self.wanted[at]))
+        Some(combined(&columns, self.wanted, |these, those| these & those))
     }
 }
 
@@ -88,8 +88,8 @@ impl Columns {
             }
             let Some(expected) = hints.expected::<L>(way) else { continue };
             // A column that has become zero may cost less as a value than as a flip.
-            let kept = if zero_bits < FLIP_BITS { u16::MAX } else { 0 };
-            let there = std::array::from_fn(|at| expected[at] & kept | nonzero[at]);
+            let kept = if zero_bits < FLIP_BITS { u64::MAX } else { 0 };
+            let there = combined(&expected, nonzero, |expected, nonzero| expected & kept | nonzero);
             let flips = differing(&expected, &there);
             let size_bits = vectors + FLIP_BITS * count(&flips);
             let count = if kept == 0 { values } else { count(&there) };
@@ -104,13 +104,19 @@ impl Columns {
 
 #[inline(always)]
 fn differing(these: &Masks, those: &Masks) -> Masks {
-    std::array::from_fn(|at| these[at] ^ those[at])
+    combined(these, those, |these, those| these ^ those)
 }
 
 /// Each vector's columns, in a lane of its own.
 #[inline(always)]
 fn in_lanes<L: Lanes>(masks: &Masks) -> L {
     unsafe { L::widen_i16(bytemuck::cast_ref(masks)).and(L::splat(u16::MAX.into())) }
+}
+
+/// Undoes that.
+#[inline(always)]
+fn from_lanes<L: Lanes>(lanes: L) -> Masks {
+    unsafe { bytemuck::cast(lanes.shl(L::splat(16)).sar(L::splat(16)).narrow_i16()) }
 }
 
 impl<L: Lanes> Stack<'_, L> {
@@ -141,7 +147,7 @@ impl<L: Lanes> Stack<'_, L> {
 
     #[inline(always)]
     pub fn pop_mask(&mut self, vectors: usize) -> Masks {
-        unsafe { self.pop(in_first(vectors, LANES as u32)).words() }.map(|word| word as u16)
+        from_lanes(self.pop(in_first(vectors, LANES as u32)))
     }
 
     /// The reader learns which vectors have flips, and then one flip of each in every turn, until none has more. So the
@@ -178,8 +184,7 @@ impl<L: Lanes> Stack<'_, L> {
                 let code = self.pop(zero.sub(more).and(L::splat(FLIP_BITS)));
                 (flipped, more) = (flipped.xor(more.shl(code.shr(one))), code.and(one));
             }
-            let words: [u32; VECTORS] = flipped.words();
-            words.map(|word| word as u16)
+            from_lanes(flipped)
         }
     }
 }

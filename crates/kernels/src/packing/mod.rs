@@ -77,8 +77,14 @@ fn masks_of(wanted: Wanted, index: usize, columns: usize) -> Masks {
             None => pairs.iter_mut().zip(words).for_each(|(pair, word)| *pair = word.to_le_bytes()),
         }
     }
-    let present = first_columns(columns);
-    std::array::from_fn(|vector| halves[vector] & present[vector])
+    combined(&halves, first_columns(columns), |these, those| these & those)
+}
+
+/// Takes two choices of columns through a bitwise operation. Sixteen bits at a time, the compiler takes them all apart.
+#[inline(always)]
+fn combined(these: &Masks, those: &Masks, operation: impl Fn(u64, u64) -> u64) -> Masks {
+    let ([a, b, c, d], [e, f, g, h]) = (bytemuck::cast(*these), bytemuck::cast(*those));
+    bytemuck::cast([operation(a, e), operation(b, f), operation(c, g), operation(d, h)])
 }
 
 /// The first so many `columns` of a piece.

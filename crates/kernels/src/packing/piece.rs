@@ -77,6 +77,8 @@ pub(super) struct Scratch {
     pub values: Values,
     /// For the sender, how many of each value's bits are low. For the reader, its other bits.
     pub bits: Table,
+    /// All ones in the lanes of `values` that have one.
+    pub there: Table,
     /// Both of these are floats.
     pub reference: Table,
     pub differences: Table,
@@ -246,13 +248,15 @@ impl<'a> Draft<'a> {
         lessons: Option<&'a Lessons>,
         gain_bits: u32,
     ) -> Self {
-        let (Coding { gains, signed, .. }, there) = (coding, &columns.there);
+        let Coding { gains, signed, .. } = coding;
         let levels = lessons.and_then(|it| it.levels.as_ref());
         let is_surveyed = lessons.is_some_and(|it| it.levels.is_some() || it.usual.is_some());
         let note = Note { way: columns.way, signed, has_gains: gains.is_some(), is_surveyed };
         let (gains, levels) = (gains.unwrap_or_default(), levels.unwrap_or(&ColumnLevels::NONE));
-        let layout = Layout::new((there, columns.count), piece.len(), lessons.map(|_| &levels.above));
-        let Scratch { values, reference, differences, .. } = scratch;
+        let layout =
+            Layout::new((&columns.there, columns.count), piece.len(), lessons.map(|_| &levels.above));
+        let Scratch { values, there, reference, differences, .. } = scratch;
+        layout.mark::<L>(there);
         let (predictor, mut sums) = (Predictor::<L>::new(gains), [unsafe { L::splat(0) }; 2]);
         layout.put(
             values,
@@ -263,7 +267,7 @@ impl<'a> Draft<'a> {
                 if let Some(Lessons { direction, .. }) = lessons {
                     let predicted =
                         predictor.predict(L::load(&reference[at]), L::load(&direction.entries[at]));
-                    value = L::select(L::mask(there[at]), value.sub(predicted), L::splat(0));
+                    value = value.sub(predicted).and(L::load(&there[at]));
                     differences[at] = value.to_floats().words();
                 }
                 let magnitude = value.to_floats().and(L::splat(i32::MAX as u32));
@@ -459,8 +463,7 @@ impl<L: Lanes> Stack<'_, L> {
                 let difference = note.unfold::<L>(values);
                 let before = L::load(&direction.entries[at]).sub(step.of(difference.to_floats()));
                 let predicted = predictor.predict(reference.entries::<L>(at).to_floats(), before);
-                scratch.piece[at] =
-                    L::select(L::mask(there[at]), predicted.add(difference), L::splat(0)).words();
+                scratch.piece[at] = predicted.add(difference).and(L::load(&scratch.there[at])).words();
                 direction.entries[at] = before.words();
             },
         );

@@ -19,11 +19,11 @@ pub fn reference_bytes(width: usize) -> usize {
 /// A frame's references lie end to end, and were last used a layer ago. They are asked for this far ahead.
 pub(super) const BYTES_AHEAD: isize = 1024;
 
-/// Asks for as many bytes as `reference` has, so far from it.
+/// Asks for a whole piece's bytes, so far from `reference`.
 #[inline(always)]
 pub(super) fn fetch_beside(reference: &Reference, offset_bytes: isize) {
     if let Some(bytes) = reference {
-        Prefetcher::NEAR.fetch(bytes.as_ptr().wrapping_offset(offset_bytes), bytes.len());
+        Prefetcher::NEAR.fetch(bytes.as_ptr().wrapping_offset(offset_bytes), PIECE_BYTES);
     }
 }
 
@@ -49,13 +49,11 @@ impl<'a> Remembered<'a> {
     /// The columns in which it is not zero.
     #[inline(always)]
     pub fn nonzero<L: Lanes>(&self) -> Masks {
-        let mut masks = [0; VECTORS];
-        for (at, mask) in masks.iter_mut().enumerate() {
-            if let Some(bytes) = self.vectors.get(at) {
-                *mask = unsafe { L::differing(bytes, self.zero) };
-            }
+        let mut quads = [0u64; VECTORS / 4];
+        for (at, bytes) in self.vectors.iter().enumerate().take(VECTORS) {
+            quads[at / 4] |= u64::from(unsafe { L::differing(bytes, self.zero) }) << (at % 4 * LANES);
         }
-        masks
+        bytemuck::cast(quads)
     }
 
     /// Makes `piece` the reference. What is not zero stays so.
@@ -66,11 +64,24 @@ impl<'a> Remembered<'a> {
         rest[0] = zero;
         unsafe {
             let (one, factor) = (ones::<L>(), L::splat((greatest / peak.max(1) as f32).to_bits()));
-            for (words, bytes) in piece.iter().zip(entries.as_chunks_mut().0) {
-                let x = L::load(words);
-                let rounded = x.to_floats().mul_floats(factor).to_integers();
-                *bytes = rounded.greater(x.lesser(one)).add(L::splat(zero as u32)).narrow();
+            let constants = [one, factor, L::splat(zero as u32)];
+            let ((pairs, odd), (bytes, last)) =
+                (piece.as_chunks(), entries.as_chunks_mut().0.as_chunks_mut());
+            for ([first, second], bytes) in pairs.iter().zip(bytes) {
+                *bytes = L::narrow_pair([entries_for(first, constants), entries_for(second, constants)]);
+            }
+            if let ([words], [bytes]) = (odd, last) {
+                *bytes = entries_for(words, constants).narrow();
             }
         }
+    }
+}
+
+/// What is stored of some values, given their `factor` and the entry for `zero`.
+#[inline(always)]
+fn entries_for<L: Lanes>(values: &Words, [one, factor, zero]: [L; 3]) -> L {
+    unsafe {
+        let x = L::load(values);
+        x.to_floats().mul_floats(factor).to_integers().greater(x.lesser(one)).add(zero)
     }
 }

@@ -6,7 +6,7 @@
 //! SAFETY, of every block in this file: it is inlined into a kernel whose lanes are `L`.
 
 use super::piece::{Scratch, Values, total, vector_from};
-use super::stack::{Stack, ones};
+use super::stack::Stack;
 use super::{Masks, Table, VECTORS, first_columns};
 use crate::lanes::{LANES, Lanes, Words};
 
@@ -52,12 +52,12 @@ impl Level {
         self.0.saturating_sub(Self::ONE) / 4
     }
 
-    /// The same for the columns that are `there`, whose own levels lie so far `above` it.
+    /// The same for the columns that are [`there`](Scratch::there), whose own levels lie so far `above` it.
     #[inline(always)]
-    fn low_bits_of<L: Lanes>(self, above: &Words, there: L::Mask) -> L {
+    fn low_bits_of<L: Lanes>(self, above: &Words, there: L) -> L {
         unsafe {
             let (zero, level) = (L::splat(0), L::load(above).add(L::splat(self.0.wrapping_sub(Self::ONE))));
-            L::select(there, level.greater_signed(zero).shr(L::splat(2)), zero)
+            level.greater_signed(zero).shr(L::splat(2)).and(there)
         }
     }
 }
@@ -93,13 +93,25 @@ impl<'a> Layout<'a> {
         }
     }
 
+    /// Notes in the [scratch](Scratch::there) which lanes have a value.
+    #[inline(always)]
+    pub fn mark<L: Lanes>(&self, there: &mut Table) {
+        let pairs: [u32; VECTORS / 2] = bytemuck::cast(*self.lanes);
+        for (there, bits) in there.as_chunks_mut().0.iter_mut().zip(pairs).take(GROUP / 2 * self.groups) {
+            unsafe {
+                let ([first, second], all, none) = (L::pair_of_masks(bits), L::splat(u32::MAX), L::splat(0));
+                *there = [L::select(first, all, none).words(), L::select(second, all, none).words()];
+            }
+        }
+    }
+
     /// The high parts of the sender's `at`th vector of values.
     #[inline(always)]
     fn high<L: Lanes>(&self, scratch: &Scratch, at: usize, level: Level) -> L {
         unsafe {
             let low_bits =
                 if self.above.is_some() { L::load(&scratch.bits[at]) } else { L::splat(level.low_bits()) };
-            L::load(&scratch.values[at]).shr(low_bits)
+            L::load(&scratch.values[at]).shr(low_bits).opaque()
         }
     }
 
@@ -156,25 +168,25 @@ impl Rice {
     #[inline(always)]
     pub fn of<L: Lanes>(scratch: &mut Scratch, layout: &Layout, level: Level) -> Self {
         unsafe {
-            let (zero, one, most) = (L::splat(0), ones::<L>(), L::splat(MOST_UNARY));
+            let (zero, most) = (L::splat(0), L::splat(MOST_UNARY));
             let (mut groups, mut outlying) = ([[zero.words(); 2]; _], 0);
             let [mut lows, mut lengths, mut all_highest] = [zero; 3];
             for (group, out) in groups.iter_mut().enumerate().take(layout.groups) {
                 let [mut ends, mut length, mut highest] = [zero; 3];
                 for at in GROUP * group..GROUP * group + GROUP {
-                    let there = L::mask(layout.lanes[at]);
+                    let there = L::load(&scratch.there[at]);
                     let mut low_bits = L::splat(level.low_bits());
                     if let Some(above) = layout.above {
                         low_bits = level.low_bits_of::<L>(&above[at], there);
-                        (scratch.bits[at], lows) = (low_bits.words(), lows.add(low_bits));
+                        (scratch.bits[at], lows) = (low_bits.words(), lows.add(low_bits).opaque());
                     }
                     let (high, end) =
-                        (L::load(&scratch.values[at]).shr(low_bits), L::select(there, one, zero));
+                        (L::load(&scratch.values[at]).shr(low_bits), there.shr(L::splat(31)).opaque());
                     length = length.add(high.lesser(most));
-                    (ends, length) = (ends.or(end.shl(length)), length.add(end));
-                    highest = highest.greater(high);
+                    (ends, length) = (ends.or(end.shl(length)).opaque(), length.add(end).opaque());
+                    highest = highest.greater(high).opaque();
                 }
-                outlying |= u32::from(L::bits(highest.at_least(most)) != 0) << group;
+                outlying |= u32::from(L::count(highest.at_least(most)) != 0) << group;
                 (*out, lengths, all_highest) =
                     ([ends.words(), length.words()], lengths.add(length), all_highest.greater(highest));
             }
@@ -183,9 +195,13 @@ impl Rice {
                 if layout.above.is_some() { both >> 16 } else { layout.count as u32 * level.low_bits() };
             let (mut size_bits, mut outlier_bits) = (low_bits + (both & 0xffff), 0);
             if outlying != 0 {
-                let mut outliers = 0;
-                for at in 0..VECTORS.min(GROUP * layout.groups) {
-                    outliers += L::bits(layout.high::<L>(scratch, at, level).at_least(most)).count_ones();
+                let (mut outliers, mut left) = (0, outlying);
+                while left != 0 {
+                    let first = GROUP * left.trailing_zeros() as usize % VECTORS;
+                    for at in first..first + GROUP {
+                        outliers += L::count(layout.high::<L>(scratch, at, level).at_least(most)) as u32;
+                    }
+                    left &= left - 1;
                 }
                 outlier_bits = 32 - (all_highest.greatest() - MOST_UNARY).leading_zeros();
                 size_bits += outliers * outlier_bits + OUTLIER_LENGTH_BITS as u32;
@@ -207,7 +223,7 @@ impl<L: Lanes> Stack<'_, L> {
             } else {
                 for (values, bits) in scratch.values.iter().zip(&scratch.bits).take(GROUP * layout.groups) {
                     let (values, bits) = (L::load(values), L::load(bits));
-                    self.push(values.xor(values.and(L::splat(u32::MAX).shl(bits))), bits);
+                    self.push(values.xor(values.and(L::splat(u32::MAX).shl(bits).opaque())), bits);
                 }
             }
             while outlying != 0 {
@@ -237,52 +253,46 @@ impl<L: Lanes> Stack<'_, L> {
     /// Pops values into the scratch.
     #[inline(always)]
     pub fn pop_rice(&mut self, scratch: &mut Scratch, layout: &Layout, level: Level) {
-        let (above, Scratch { values, bits: high, .. }) = (layout.above, scratch);
-        self.pop_high(high, layout);
-        if above.is_none() {
-            self.pop_alike(values, layout.count, level.low_bits(), 0);
-        }
-        let both = values.iter_mut().zip(&*high).enumerate().take(GROUP * layout.groups);
+        let (Scratch { values, bits: high, there, .. }, vectors) =
+            (scratch, VECTORS.min(GROUP * layout.groups));
+        layout.mark::<L>(there);
+        self.pop_high(high, there, layout.groups);
         unsafe {
-            if let Some(above) = above {
-                for (at, (words, high)) in both.rev() {
-                    let low_bits = level.low_bits_of::<L>(&above[at], L::mask(layout.lanes[at]));
-                    *words = self.pop(low_bits).or(L::load(high).shl(low_bits)).words();
+            if let Some(above) = layout.above {
+                for at in (0..vectors).rev() {
+                    let low_bits = level.low_bits_of(&above[at], L::load(&there[at]));
+                    values[at] = self.pop(low_bits).or(L::load(&high[at]).shl(low_bits)).words();
                 }
-            } else {
-                for (_, (words, high)) in both {
-                    *words = L::load(words).or(L::load(high).shl(L::splat(level.low_bits()))).words();
-                }
+                return;
+            }
+            self.pop_alike(values, layout.count, level.low_bits(), 0);
+            for at in 0..vectors {
+                values[at] =
+                    L::load(&values[at]).or(L::load(&high[at]).shl(L::splat(level.low_bits()))).words();
             }
         }
     }
 
     #[inline(always)]
-    fn pop_high(&mut self, high: &mut Table, layout: &Layout) {
+    fn pop_high(&mut self, high: &mut Table, there: &Table, count: usize) {
         unsafe {
             let (zero, one, most) = (L::splat(0), L::splat(1), L::splat(MOST_UNARY));
             let (mut window, mut outlying, groups) =
                 (self.borrow_top(), 0u32, high.as_chunks_mut::<GROUP>().0);
-            for (at, (group, lanes)) in groups
-                .iter_mut()
-                .zip(layout.lanes.as_chunks::<GROUP>().0)
-                .enumerate()
-                .take(layout.groups)
-                .rev()
-            {
+            for at in (0..count.min(VECTORS / GROUP)).rev() {
                 // The lowest bit that is set has its position in its exponent as a float. This is the one before the first.
                 let start = L::splat(126);
                 let (mut ends, mut last, mut highest) = (window, start, zero);
-                for (words, &lanes) in group.iter_mut().zip(lanes) {
-                    let there = L::mask(lanes);
-                    let lowest = L::select(there, ends.and(zero.sub(ends)), zero);
+                for (words, there) in groups[at].iter_mut().zip(&there.as_chunks::<GROUP>().0[at]) {
+                    let there = L::load(there);
+                    let lowest = ends.and(zero.sub(ends)).and(there);
                     let end = lowest.to_floats().shl(one).shr(L::splat(24)).greater(last);
-                    let unary = L::select(there, end.sub(last).sub(one), zero);
+                    let unary = end.sub(last).add(there).and(there);
                     (ends, last) = (ends.xor(lowest), end);
-                    (*words, highest) = (unary.words(), highest.greater(unary));
+                    (*words, highest) = (unary.words(), highest.greater(unary).opaque());
                 }
                 let length = last.sub(start);
-                outlying |= u32::from(L::bits(highest.at_least(most)) != 0) << at;
+                outlying |= u32::from(L::count(highest.at_least(most)) != 0) << at;
                 window = window.shr(length).or(self.pop(length).shl(L::splat(32).sub(length)));
             }
             self.put_back(window);

@@ -28,12 +28,19 @@ pub(super) fn in_first<L: Lanes>(lanes: usize, bits: u32) -> L {
 /// One in every lane. If the compiler knows that, it makes three instructions of choosing between these and zeros.
 #[inline(always)]
 pub(super) fn ones<L: Lanes>() -> L {
-    unsafe { L::splat(std::hint::black_box(1)) }
+    unsafe { L::splat(1).opaque() }
 }
 
 #[inline(always)]
 fn lane_numbers<L: Lanes>() -> L {
     unsafe { L::load(&std::array::from_fn(|lane| lane as u32)) }
+}
+
+/// The length of a damaged frame from which more is popped than it has. A branch to it is quicker than saturating.
+#[cold]
+#[inline(always)]
+fn overdrawn() -> usize {
+    std::hint::black_box(0)
 }
 
 impl<L: Lanes> Stack<'_, L> {
@@ -76,7 +83,7 @@ impl<L: Lanes> Stack<'_, L> {
         unsafe {
             let beyond = self.held_bits.sub(bits);
             let (lacking, left) = (beyond.negative(), beyond.and(L::splat(31)));
-            self.len = self.len.saturating_sub(L::count(lacking));
+            self.len = self.len.checked_sub(L::count(lacking)).unwrap_or_else(overdrawn);
             // A lane that lacks nothing shifts this out, unless it has no bits left. Then it is the same as `low`.
             let high = self.held.shl(bits.sub(self.held_bits));
             let word = self.held.refill(lacking, self.above());
@@ -89,7 +96,9 @@ impl<L: Lanes> Stack<'_, L> {
     /// Pushes one number, in the first lane.
     #[inline(always)]
     pub fn push_one(&mut self, value: u32, bits: usize) {
-        self.push(in_first(1, value), in_first(1, bits as u32));
+        // The compiler would fetch `value` with the words around it, and then wait for all earlier stores to land.
+        let value = unsafe { L::splat(value).opaque().and(in_first(1, u32::MAX)) };
+        self.push(value, in_first(1, bits as u32));
     }
 
     #[inline(always)]

@@ -3,6 +3,8 @@
 //! This is an interpreter with one accumulator, which holds as much of a row as the registers can. An operation is
 //! looked up once for all of those entries, so that costs little. See journal/fused-passes.md.
 
+use std::cell::Cell;
+
 use crate::isa::{Isa, Kernel, Prefetcher, Vector};
 use crate::lanes::{LANES, Lanes, Words};
 use crate::quantized::{Bits, Entry, with_entry};
@@ -149,12 +151,21 @@ fn run_on(
 ) -> Vec<u32> {
     let totals = chain.iter().filter(|(op, _)| op.layout() == Some(Layout::Total));
     assert!(totals.count() <= 1, "a chain has one register for totals");
-    let mut links = Vec::from_iter(chain.iter().map(|&(op, at)| Link::new(op, buffers, at, rows, columns)));
+    let mut links = LINKS.take();
+    links.clear();
+    links.extend(chain.iter().map(|&(op, at)| Link::new(op, buffers, at, rows, columns)));
     for (position, link) in links.iter_mut().enumerate().filter(|_| is_trial) {
         link.stores = chain[position..].iter().any(|&(op, at)| at == chain[position].1 && !op.writes());
     }
     isa.run(Chain { links: &mut links, rows, columns });
-    links.iter().map(Link::checksum).collect()
+    let checksums = links.iter().map(Link::checksum).collect();
+    LINKS.set(links);
+    checksums
+}
+
+thread_local! {
+    /// Room that starts on a cache line is slow to allocate.
+    static LINKS: Cell<Vec<Link>> = const { Cell::new(Vec::new()) };
 }
 
 /// An operation at work.

@@ -10,6 +10,9 @@ const ROOM_WORDS: usize = 10 << 10;
 /// Moving rows pays if it saves so many multiply-adds for each row that there is.
 const LEAST_SAVED: usize = 8 << 10;
 
+/// Most strips have no row of zeros, so only one in so many is looked at first.
+const SAMPLED_ONE_IN: usize = 5;
+
 fn is_zero(row: &[f32]) -> bool {
     row.chunks(32).all(|part| part.iter().fold(0, |bits, x| bits | x.to_bits()) << 1 == 0)
 }
@@ -20,8 +23,10 @@ fn is_finite(row: &[f32]) -> bool {
 
 /// Whether enough rows of `x`, which has `width` columns, are zero. Each entry is multiplied so many `times`.
 fn pays(x: &[f32], width: usize, times: usize) -> bool {
-    let zeros = || x.chunks_exact(width).filter(|row| is_zero(row)).count();
-    width * times > LEAST_SAVED && zeros() * width * times > x.len() / width * LEAST_SAVED
+    let zeros = |step| x.chunks_exact(width).step_by(step).filter(|row| is_zero(row)).count();
+    width * times > LEAST_SAVED
+        && zeros(SAMPLED_ONE_IN) > 0
+        && zeros(1) * width * times > x.len() / width * LEAST_SAVED
 }
 
 /// Rows that were copied end to end, with the checksum of their originals.

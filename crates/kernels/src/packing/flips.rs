@@ -3,6 +3,8 @@
 //! Each 256 bits take a byte that counts their flips, and a byte for each flip. If that would be longer than the bits
 //! themselves, they follow a count of [`WHOLE`].
 
+use crate::isa::vectorized;
+
 const PIECE_WORDS: usize = super::PIECE / 32;
 const WHOLE: u8 = u8::MAX;
 
@@ -14,29 +16,38 @@ pub fn most_bytes(words: usize) -> usize {
 /// Writes `row` at the start of `room`, and returns how many bytes that took.
 #[inline]
 pub fn put(room: &mut [u8], row: &[u32], before: &[u32]) -> usize {
-    row.chunks(PIECE_WORDS).zip(before.chunks(PIECE_WORDS)).fold(0, |start, (piece, before)| {
-        let mut flipped = [0; PIECE_WORDS];
-        flipped
-            .iter_mut()
-            .zip(piece)
-            .zip(before)
-            .for_each(|((flipped, now), before)| *flipped = now ^ before);
-        let mut halves: [u128; 2] = bytemuck::cast(flipped);
-        let flips = (halves[0].count_ones() + halves[1].count_ones()) as usize;
-        let (count, rest) = room[start..].split_at_mut(1);
-        if flips >= size_of_val(piece) {
-            count[0] = WHOLE;
-            rest[..size_of_val(piece)].copy_from_slice(bytemuck::cast_slice(piece));
-        } else {
-            count[0] = flips as u8;
-            for place in &mut rest[..flips] {
-                let half = usize::from(halves[0] == 0);
-                *place = 128 * half as u8 + halves[half].trailing_zeros() as u8;
-                halves[half] &= halves[half] - 1;
-            }
+    let mut bytes = 0;
+    // The oldest processors have no instruction that counts bits.
+    vectorized! {
+        for (piece, before) in row.chunks(PIECE_WORDS).zip(before.chunks(PIECE_WORDS)) {
+            bytes += match (piece.first_chunk::<PIECE_WORDS>(), before.first_chunk::<PIECE_WORDS>()) {
+                (Some(piece), Some(before)) => put_piece(&mut room[bytes..], piece, before),
+                _ => put_piece(&mut room[bytes..], piece, before),
+            };
         }
-        start + 1 + flips.min(size_of_val(piece))
-    })
+    }
+    bytes
+}
+
+#[inline(always)]
+fn put_piece(room: &mut [u8], piece: &[u32], before: &[u32]) -> usize {
+    let mut flipped = [0; PIECE_WORDS];
+    flipped.iter_mut().zip(piece).zip(before).for_each(|((flipped, now), before)| *flipped = now ^ before);
+    let mut halves: [u128; 2] = bytemuck::cast(flipped);
+    let flips = (halves[0].count_ones() + halves[1].count_ones()) as usize;
+    let (count, rest) = room.split_at_mut(1);
+    if flips >= size_of_val(piece) {
+        count[0] = WHOLE;
+        rest[..size_of_val(piece)].copy_from_slice(bytemuck::cast_slice(piece));
+    } else {
+        count[0] = flips as u8;
+        for place in &mut rest[..flips] {
+            let half = usize::from(halves[0] == 0);
+            *place = 128 * half as u8 + halves[half].trailing_zeros() as u8;
+            halves[half] &= halves[half] - 1;
+        }
+    }
+    1 + flips.min(size_of_val(piece))
 }
 
 /// Takes a row off the start of `frame`, and changes `row` from the one before to that. It fails if bytes are lacking.

@@ -13,6 +13,7 @@ mod cache;
 mod candidate;
 mod cgroup;
 mod checkpoints;
+mod choosing;
 mod cost;
 mod counting;
 mod cuts;

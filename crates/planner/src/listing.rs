@@ -1,11 +1,11 @@
 //! Chooses mirrors one by one, by the partial sums that each saves.
 //!
-//! An edge needs a partition that both holds its source and sums for its destination. Each round takes two steps:
-//! 1. Every destination covers its sources with few partitions, as its node will.
-//! 2. The sources of some tiles choose their mirrors anew, given those covers. If all did, two would count on saving
-//!    the same sum.
+//! An edge needs a partition that both holds its source and sums for its destination. The search sweeps over the tiles
+//! a few times, and each vertex in turn [chooses](crate::choosing) both anew, given those of its neighbours.
+//! A sweep goes in slices. The tiles of one slice choose side by side, and see only what earlier slices chose, so the
+//! result does not depend on the threads.
 //!
-//! Every exchange waits for the busiest partition, so between rounds [`Tolls`] rise where partitions are busy or full.
+//! Every exchange waits for the busiest partition, so between slices [`Tolls`] rise where partitions are busy or full.
 //! Edges are streamed, and all that is kept of a vertex is a few sets of partitions.
 
 use std::cmp::Reverse;
@@ -16,36 +16,22 @@ use fastrand::Rng;
 use rayon::prelude::*;
 use stratum_base::{Partition, TileId, progress};
 use stratum_graph::{Dataset, Direction, Meta};
+use stratum_kernels::Pages;
 use stratum_plan::{ListedMirrors, Racks};
 
+use crate::choosing::{Chooser, Mirror, Sets};
 use crate::partition_set::PartitionSet;
 use crate::rack_listing::Bounds;
-use crate::survey::{Lists, Survey, TILES_A_TASK};
+use crate::survey::{Survey, TILES_A_TASK};
 use crate::tolls::{Terms, Tolls, Traffic};
 
-/// More partitions take longer to even out. Twice as many rounds would save under 1% more of the bytes.
-const ROUNDS_PER_DOUBLING: u32 = 2;
-const LEAST_ROUNDS: u32 = 4;
+pub(crate) fn env(name: &str, usual: f64) -> f64 { std::env::var(name).map_or(usual, |it| it.parse().unwrap()) } // DEBUG
 
 /// A vertex with this many edges for each partition starts with a mirror on all.
 const SEEDED_DEGREE: usize = 16;
 
-/// At random, a mirror gains up to this share of a sum, so that no partition is everybody's favourite.
-const TIE_BREAK: f32 = 0.01;
-
-/// A rack's only mirror of a vertex saves rows on the uplink. Where room is short, it has this much more gain.
-const UPLINK_GAIN: f32 = 8.0;
-
 /// The widths of set, in words, for which the search is compiled.
 const WORDS: [usize; 4] = [1, 2, 4, 16];
-
-/// One mirror, with what it saved over the toll of its total when it was chosen.
-#[derive(Clone, Copy)]
-struct Mirror {
-    vertex: u32,
-    site: u32,
-    gain: f32,
-}
 
 /// The mirrors that pay.
 #[derive(Clone)]
@@ -66,25 +52,17 @@ impl Listing {
 
     pub fn search(survey: &Survey, owners: &[Partition], racks: &Racks, terms: &Terms) -> Result<Self> {
         match words_for(terms.room.len()) {
-            Some(1) => Rounds::<1>::search(survey, owners, racks, terms),
-            Some(2) => Rounds::<2>::search(survey, owners, racks, terms),
-            Some(4) => Rounds::<4>::search(survey, owners, racks, terms),
-            _ => Rounds::<16>::search(survey, owners, racks, terms),
+            Some(1) => Sweeps::<1>::search(survey, owners, racks, terms),
+            Some(2) => Sweeps::<2>::search(survey, owners, racks, terms),
+            Some(4) => Sweeps::<4>::search(survey, owners, racks, terms),
+            _ => Sweeps::<16>::search(survey, owners, racks, terms),
         }
     }
 
     /// Keeps the best that each partition has `room` for, and returns how many each had.
     pub fn trim(&mut self, room: &[u64]) -> Vec<u64> {
-        // Among equals, no run of ids is preferred, since a run has one owner.
-        let rank = |it: &Mirror| (Reverse(it.gain.to_bits()), it.vertex.reverse_bits());
-        let mut ranks = self.by_site(room.len(), rank);
-        let had = ranks.iter().map(|ranks| ranks.len() as u64).collect();
-        let first_cut = |(ranks, &room): (&mut Vec<_>, &u64)| {
-            (ranks.len() as u64 > room).then(|| *ranks.select_nth_unstable(room as usize).1)
-        };
-        let cuts: Vec<_> = ranks.par_iter_mut().zip(room).map(first_cut).collect();
-        let stays = |it: &Mirror| cuts[it.site as usize].is_none_or(|cut| rank(it) < cut);
-        self.mirrors.par_iter_mut().for_each(|mirrors| mirrors.retain(stays));
+        let had = count_by_site(&self.mirrors, room.len());
+        trim(&mut self.mirrors, &had, room);
         had
     }
 
@@ -93,370 +71,214 @@ impl Listing {
     }
 
     pub fn listed(&self, partitions: usize) -> ListedMirrors {
-        ListedMirrors(self.by_site(partitions, |it| it.vertex))
+        let counts = count_by_site(&self.mirrors, partitions);
+        let mut all = Vec::from_iter(counts.into_iter().map(|count| Vec::with_capacity(count as usize)));
+        progress::bounded(|| self.mirrors.iter().flatten().for_each(|it| all[it.site as usize].push(it.vertex)));
+        ListedMirrors(all)
     }
+}
 
-    fn by_site<T: Clone>(&self, partitions: usize, of: impl Fn(&Mirror) -> T) -> Vec<Vec<T>> {
-        let mut all = vec![Vec::new(); partitions];
-        progress::bounded(|| self.mirrors.iter().flatten().for_each(|it| all[it.site as usize].push(of(it))));
-        all
+fn count_by_site(mirrors: &[Vec<Mirror>], partitions: usize) -> Vec<u64> {
+    let mut counts = vec![0; partitions];
+    progress::bounded(|| mirrors.iter().flatten().for_each(|it| counts[it.site as usize] += 1));
+    counts
+}
+
+/// Keeps the best of some tiles' `mirrors` on each partition that `had` more of them than it has `room` for.
+fn trim(mirrors: &mut [Vec<Mirror>], had: &[u64], room: &[u64]) {
+    if had.iter().zip(room).all(|(had, room)| had <= room) {
+        return;
     }
+    // Among equals, no run of ids is preferred, since a run has one owner.
+    let rank = |it: &Mirror| (Reverse(it.gain.to_bits()), it.vertex.reverse_bits());
+    let mut ranks = vec![Vec::new(); room.len()];
+    let crowded = mirrors.iter().flatten().filter(|it| had[it.site as usize] > room[it.site as usize]);
+    progress::bounded(|| crowded.for_each(|it| ranks[it.site as usize].push(rank(it))));
+    let first_cut = |(ranks, &room): (&mut Vec<_>, &u64)| {
+        (!ranks.is_empty()).then(|| *ranks.select_nth_unstable(room as usize).1)
+    };
+    let cuts: Vec<_> = ranks.par_iter_mut().zip(room).map(first_cut).collect();
+    let stays = |it: &Mirror| cuts[it.site as usize].is_none_or(|cut| rank(it) < cut);
+    mirrors.par_iter_mut().for_each(|mirrors| mirrors.retain(stays));
 }
 
 fn words_for(partitions: usize) -> Option<usize> {
     WORDS.into_iter().find(|words| 64 * words >= partitions)
 }
 
-/// The partitions that sum one vertex's edges in one direction.
-#[derive(Clone, Copy)]
-struct Sums<const W: usize> {
-    /// Its owner is among them.
-    sites: PartitionSet<W>,
-    /// The others that only one source needs, or none.
-    fragile: PartitionSet<W>,
+/// Some tiles from all over the graph, and what they added when they last had their turn.
+struct Slice {
+    /// In order.
+    tiles: Vec<TileId>,
+    traffic: Traffic,
+    /// By partition, the mirrors that they would have there if it had room.
+    wanted: Vec<u64>,
 }
 
 /// The state of a search.
-struct Rounds<'a, const W: usize> {
+struct Sweeps<'a, const W: usize> {
     dataset: &'a Dataset,
-    owners: Vec<Partition>,
-    /// By vertex, its owner and its mirrors.
-    holders: Vec<PartitionSet<W>>,
-    /// By vertex, and then by stored direction.
-    sums: Vec<Sums<W>>,
-    directions: usize,
+    listing: Listing,
+    sets: Sets<Pages<PartitionSet<W>>>,
+    slices: Vec<Slice>,
     bounds: Option<Bounds<'a, W>>,
 }
 
-/// What a thread reuses from vertex to vertex.
-#[derive(Default)]
-struct Scratch<const W: usize> {
-    /// Some of its edges, each with the partitions that could serve it and its other end.
-    edges: Vec<(PartitionSet<W>, u32)>,
-    /// Those that have a toll, and those of them that no pick serves yet.
-    open: Vec<(PartitionSet<W>, f32)>,
-    unserved: Vec<(PartitionSet<W>, f32)>,
-    unsummed: Vec<(PartitionSet<W>, u32)>,
-    /// By partition, the worth of the edges that it could serve. All zero between uses.
-    worth: Vec<f32>,
-    /// Likewise how many it could sum, and how many of their sources it owns.
-    votes: Vec<[u32; 2]>,
-}
-
-impl<const W: usize> Scratch<W> {
-    fn new(partitions: usize) -> Self {
-        Self { worth: vec![0.0; partitions], votes: vec![[0; 2]; partitions], ..Self::default() }
-    }
-}
-
-/// Writes each distinct one of `ends` whose `sites` lack `home` into `room`. No branch waits for memory.
-fn far_edges<'r, const W: usize>(
-    ends: &[u32],
-    home: PartitionSet<W>,
-    room: &'r mut Vec<(PartitionSet<W>, u32)>,
-    sites: impl Fn(usize) -> PartitionSet<W>,
-) -> &'r [(PartitionSet<W>, u32)] {
-    room.resize(room.len().max(ends.len()), (home, 0));
-    let (mut count, mut last, room) = (0, u32::MAX, &mut room[..]);
-    for &end in ends {
-        let sites = sites(end as usize);
-        room[count] = (sites, end);
-        count += usize::from(!sites.meets(home) & (end != last));
-        last = end;
-    }
-    &room[..count]
-}
-
-impl<'a, const W: usize> Rounds<'a, W> {
+impl<'a, const W: usize> Sweeps<'a, W> {
     fn search(survey: &Survey<'a>, owners: &[Partition], racks: &'a Racks, terms: &Terms) -> Result<Listing> {
         let bounds = racks.relays().then(|| {
             let homes = Vec::from_iter(owners.iter().map(|&owner| Partition(racks.of(owner) as u32)));
-            let mut whole = Self::new(survey.dataset, &homes, None);
+            let mut whole = Self::new(survey.dataset, &homes, racks.each().len(), None)?;
             whole.run(survey, &terms.of_racks(racks))?;
-            whole.cover(racks.each().len())?;
-            anyhow::Ok(Bounds::new(racks, whole.holders, whole.sums.par_iter().map(|it| it.sites).collect()))
+            whole.cover()?;
+            let (sets, vertices) = (whole.sets.view(), 0..survey.dataset.meta().vertices as u32);
+            let sites = |vertex| (0..sets.directions).map(move |way| sets.sums(vertex, way).sites);
+            let holders = vertices.clone().into_par_iter().map(|vertex| sets.holders(vertex)).collect();
+            anyhow::Ok(Bounds::new(racks, holders, vertices.into_par_iter().flat_map_iter(sites).collect()))
         });
-        Self::new(survey.dataset, owners, bounds.transpose()?).run(survey, terms)
-    }
-
-    fn new(dataset: &'a Dataset, owners: &[Partition], bounds: Option<Bounds<'a, W>>) -> Self {
-        let (vertices, none) = (dataset.meta().vertices as usize, PartitionSet::EMPTY);
-        let directions = Direction::stored(dataset.meta()).len();
-        let sums = Sums { sites: none, fragile: none };
-        let sums = rayon::iter::repeat_n(sums, vertices * directions).collect();
-        Self { dataset, owners: owners.to_vec(), holders: Vec::new(), sums, directions, bounds }
-    }
-
-    fn run(&mut self, survey: &Survey, terms: &Terms) -> Result<Listing> {
-        let (meta, partitions) = (self.dataset.meta(), terms.room.len());
-        let mut listing = Listing { mirrors: vec![Vec::new(); self.owners.len()], owners: Vec::new() };
-        let (mut tolls, mut wanted) = (Tolls::new(terms, meta, &self.owners), Vec::new());
-        let rounds = (ROUNDS_PER_DOUBLING * partitions.ilog2()).max(LEAST_ROUNDS);
-        self.seed(partitions)?;
-        for round in 0..rounds {
-            // At first all tiles have a turn in every round. Then ever fewer do, so that the choice settles.
-            let period = 1 + (round + 1).saturating_sub(rounds / 2).div_ceil(2);
-            let traffic = self.cover(partitions)?;
-            if round > 0 {
-                if tolls.has_settled(&traffic) {
-                    break;
-                }
-                tolls.adjust(&traffic, &wanted, 1.0 / f64::from(period));
-            }
-            self.choose_anew(&mut listing, &tolls, round, period)?;
-            wanted = listing.trim(&tolls.room());
-            // A move shows its effect only after a round.
-            if (1..=rounds / 2).contains(&round)
-                && round % 2 == 0
-                && self.bounds.is_none()
-                && let Some(sizes) = tolls.sizes_for_even_traffic(&traffic, &wanted)
-            {
-                self.owners = survey.tiles.rebalance(&self.owners, &sizes, &[]);
-                tolls.note_owners(&self.owners);
-            }
-            self.hold(&mut listing);
-        }
-        Ok(Listing { owners: self.owners.clone(), ..listing })
+        let mut sweeps = Self::new(survey.dataset, owners, terms.room.len(), bounds.transpose()?)?;
+        sweeps.run(survey, terms).map(|()| sweeps.listing)
     }
 
     /// Starts with the hubs everywhere. Otherwise their owners would send to all vertices, and attract all mirrors.
-    fn seed(&mut self, partitions: usize) -> Result<()> {
+    fn new(
+        dataset: &'a Dataset,
+        owners: &[Partition],
+        partitions: usize,
+        bounds: Option<Bounds<'a, W>>,
+    ) -> Result<Self> {
+        let meta = dataset.meta();
+        let mut sets = Sets::new(meta)?;
+        sets.par_tiles(meta).zip(owners).enumerate().for_each(|(tile, (mut sets, owner))| {
+            for (row, vertex) in (0..).zip(meta.tile_range(TileId(tile as u32))) {
+                let relays = bounds.as_ref().map_or(PartitionSet::EMPTY, |it| it.relays_of(vertex, owner.index()));
+                *sets.holders_mut(row) = PartitionSet::of(owner.index()) | relays;
+            }
+        });
         let all = (0..partitions).map(PartitionSet::of).fold(PartitionSet::EMPTY, BitOr::bitor);
-        let vertices = (0..self.dataset.meta().vertices as u32).into_par_iter();
-        self.holders =
-            vertices.map(|vertex| PartitionSet::of(self.owner(vertex)) | self.relays_of(vertex)).collect();
-        let hubs = self.dataset.hubs((SEEDED_DEGREE * partitions) as u64)?;
-        for &(hub, _) in &hubs {
-            self.holders[hub as usize] = self.bounds.as_ref().map_or(all, |it| it.holders[hub as usize]);
+        for (hub, _) in dataset.hubs((env("SEED", SEEDED_DEGREE as f64) * partitions as f64) as u64)? {
+            *sets.holders_mut(hub) = bounds.as_ref().map_or(all, |it| it.holders[hub as usize]);
         }
+        // Each partition has about as many tiles in each slice.
+        let mut tiles = Vec::from_iter((0..meta.tiles()).map(TileId));
+        Rng::with_seed(0).shuffle(&mut tiles);
+        tiles.sort_by_key(|tile| owners[tile.index()]);
+        let count = (env("SLICES", 8.0) as usize).min(tiles.len());
+        let slice = |first: usize| {
+            let mut tiles = Vec::from_iter(tiles[first..].iter().copied().step_by(count));
+            tiles.sort_unstable();
+            Slice { tiles, traffic: Traffic::new(partitions), wanted: vec![0; partitions] }
+        };
+        let listing = Listing { mirrors: vec![Vec::new(); owners.len()], owners: owners.to_vec() };
+        Ok(Self { dataset, listing, sets, slices: (0..count).map(slice).collect(), bounds })
+    }
+
+    fn run(&mut self, survey: &Survey, terms: &Terms) -> Result<()> {
+        let mut tolls = Tolls::new(terms, self.dataset.meta(), &self.listing.owners);
+        let (sweeps, slices) = (env("SWEEPS", 4.0) as usize, self.slices.len());
+        let t0 = std::time::Instant::now(); // DEBUG
+        self.cover()?;
+        for sweep in 0..sweeps {
+            eprintln!("{:?} sweep {sweep} {}", t0.elapsed(), tolls.debug(&self.traffic())); // DEBUG
+            for slice in 0..slices {
+                self.take_turn(slice, Some((&tolls, sweep)))?;
+                if sweep > 0 {
+                    tolls.adjust(&self.traffic(), &self.wanted(), env("PACE", 1.0) / slices as f64);
+                }
+            }
+            if env("COVER", 0.0) > 0.0 { self.cover()?; } // DEBUG
+            let traffic = self.traffic();
+            if sweep > 0 && tolls.has_settled(&traffic) {
+                break;
+            }
+            if (env("MOVES", 3.0) as usize) >> sweep & 1 == 1
+                && self.bounds.is_none()
+                && let Some(sizes) = tolls.sizes_for_even_traffic(&traffic, &self.wanted())
+            {
+                self.move_tiles(survey.tiles.rebalance(&self.listing.owners, &sizes, &[]));
+                tolls.note_owners(&self.listing.owners);
+            }
+        }
+        eprintln!("{:?} end {}", t0.elapsed(), tolls.debug(&self.traffic())); // DEBUG
+        if env("EXIT", 0.0) > 0.0 { self.cover()?; eprintln!("true {}", tolls.debug(&self.traffic())); std::process::exit(0); } // DEBUG
+        self.listing.trim(&tolls.room());
         Ok(())
     }
 
-    /// Lets the vertices of one tile in every `period` choose their mirrors.
-    fn choose_anew(&self, listing: &mut Listing, tolls: &Tolls, round: u32, period: u32) -> Result<()> {
-        let tiles = listing.mirrors.par_iter_mut().enumerate().with_max_len(TILES_A_TASK);
-        let has_turn =
-            |tile: usize| (Rng::with_seed(tile as u64).u32(..period) + round).is_multiple_of(period);
-        let start = || (Lists::default(), Scratch::new(tolls.partitions()));
-        tiles.filter(|(tile, _)| has_turn(*tile)).try_for_each_init(
-            start,
-            |(lists, scratch), (tile, mirrors)| {
-                let (mut dice, tile) =
-                    (Rng::with_seed((tile as u64) << 32 | u64::from(round)), TileId(tile as u32));
-                lists.read(self.dataset, tile)?;
-                lists.prefetch(|other| self.sums[other * self.directions].sites.is_empty());
-                mirrors.clear();
-                progress::bounded(|| {
-                    for (row, vertex) in self.dataset.meta().tile_range(tile).enumerate() {
-                        self.open_edges(vertex, lists.of(row), tolls, scratch);
-                        self.choose(vertex, tolls, &mut dice, scratch, mirrors);
-                    }
-                });
-                Ok(())
-            },
-        )
+    fn traffic(&self) -> Traffic {
+        self.slices.iter().map(|it| it.traffic.clone()).reduce(Traffic::merged).expect("there is a tile")
     }
 
-    fn owner(&self, vertex: u32) -> usize {
-        self.owners[self.dataset.meta().tile_of(vertex).index()].index()
+    fn wanted(&self) -> Vec<u64> {
+        let on = |site: usize| self.slices.iter().map(|it| it.wanted[site]).sum();
+        (0..self.slices[0].wanted.len()).map(on).collect()
     }
 
-    /// The relays that a vertex's total passes through.
-    fn relays_of(&self, vertex: u32) -> PartitionSet<W> {
-        let relays = |it: &Bounds<W>| it.holders[vertex as usize] & it.relays[self.owner(vertex)];
-        self.bounds.as_ref().map_or(PartitionSet::EMPTY, relays)
+    /// Finds where every vertex's edges are summed, and changes no mirror.
+    fn cover(&mut self) -> Result<()> {
+        (0..self.slices.len()).try_for_each(|slice| self.take_turn(slice, None))
     }
 
-    /// A site's whole rack, if racks are bounded.
-    fn mates(&self, site: usize) -> PartitionSet<W> {
-        self.bounds.as_ref().map_or(PartitionSet::EMPTY, |it| it.mates[site])
-    }
-
-    fn hold(&mut self, listing: &mut Listing) {
-        let tile_rows = self.dataset.meta().tile_rows;
-        let tiles = self.holders.par_chunks_mut(tile_rows).zip(&self.owners).zip(&mut listing.mirrors);
-        tiles.for_each(|((holders, owner), mirrors)| {
-            mirrors.retain(|it| it.site != owner.0);
-            holders.fill(PartitionSet::of(owner.index()));
-            for it in mirrors {
-                holders[it.vertex as usize % tile_rows] |= PartitionSet::of(it.site as usize);
-            }
+    /// Lets a slice's vertices choose their sums' sites anew, and in a sweep with tolls their mirrors too.
+    fn take_turn(&mut self, slice: usize, sweep: Option<(&Tolls, usize)>) -> Result<()> {
+        let (meta, partitions) = (self.dataset.meta(), self.slices[slice].wanted.len());
+        let (tiles, owners) = (&self.slices[slice].tiles, &self.listing.owners);
+        let start = || Chooser::new(self.dataset, owners, self.sets.view(), self.bounds.as_ref(), partitions);
+        let tasks = tiles.par_chunks(TILES_A_TASK).with_max_len(1).map_init(start, |chooser, tiles| {
+            let chosen = tiles.iter().map(|&tile| chooser.choose_for(tile, sweep)).collect::<Result<Vec<_>>>()?;
+            Ok((chosen, chooser.take_traffic()))
         });
-    }
-
-    /// Finds every vertex's [`Sums`], and counts what each partition then sends and receives.
-    fn cover(&mut self, partitions: usize) -> Result<Traffic> {
-        let (meta, mut sums) = (self.dataset.meta(), std::mem::take(&mut self.sums));
-        let tiles =
-            sums.par_chunks_mut(meta.tile_rows * self.directions).enumerate().with_max_len(TILES_A_TASK);
-        let start = || (Traffic::new(partitions), Scratch::new(partitions), Lists::default());
-        let parts = tiles.try_fold(start, |(mut traffic, mut scratch, mut lists), (tile, sums)| {
-            let (tile, home) = (TileId(tile as u32), self.owners[tile].index());
-            lists.read(self.dataset, tile)?;
-            lists.prefetch(|other| self.holders[other].is_empty());
-            let next_hop = |site| self.bounds.as_ref().map_or(home, |it| it.next_hop(site, home));
-            let rows = meta.tile_range(tile).enumerate().zip(sums.chunks_mut(self.directions));
-            progress::bounded(|| {
-                for ((row, vertex), sums) in rows {
-                    let mirrors =
-                        (self.holders[vertex as usize] | self.relays_of(vertex)) - PartitionSet::of(home);
-                    for (list, (sources, sums)) in
-                        (vertex as usize * self.directions..).zip(lists.of(row).zip(sums))
-                    {
-                        *sums = self.cover_one(home, list, sources, &mut scratch);
-                        (sums.sites - PartitionSet::of(home))
-                            .each(|site| traffic.add_sum(site, next_hop(site)));
-                        mirrors.each(|site| traffic.add_total(next_hop(site), site));
-                    }
-                }
-            });
-            anyhow::Ok((traffic, scratch, lists))
-        });
-        let parts = parts.map(|part| anyhow::Ok(part?.0));
-        let traffic = parts.try_reduce(|| Traffic::new(partitions), |a, b| Ok(a.merged(b)));
-        self.sums = sums;
-        traffic
-    }
-
-    /// The greedy cover of [`stratum_plan::Cover`], on sets.
-    fn cover_one(&self, home: usize, list: usize, sources: &[u32], scratch: &mut Scratch<W>) -> Sums<W> {
-        let (mut own, Scratch { edges, unsummed, votes, .. }) = (PartitionSet::of(home), scratch);
-        let edges = match &self.bounds {
-            None => far_edges(sources, own, edges, |source| self.holders[source]),
-            Some(Bounds { sites, relays, .. }) => {
-                own |= sites[list] & relays[home];
-                // A rack may have had no room for its mirror.
-                let within =
-                    |all: PartitionSet<W>| if all.meets(sites[list]) { all & sites[list] } else { all };
-                far_edges(sources, own, edges, |source| within(self.holders[source]))
-            }
-        };
-        let mut sites = edges.iter().fold(own, |sites, (holders, _)| sites | holders.if_single());
-        unsummed.clear();
-        unsummed.extend(edges.iter().filter(|(holders, _)| !holders.meets(sites)));
-        let mut any = PartitionSet::EMPTY;
-        for &(holders, source) in unsummed.iter() {
-            any |= holders;
-            holders.each(|site| votes[site][0] += 1);
-            votes[self.owner(source)][1] += 1;
-        }
-        while !unsummed.is_empty() {
-            let mut best = 0;
-            any.each(|site| {
-                let ([all, owned], nearness) =
-                    (votes[site].map(u128::from), !(site.wrapping_sub(home) as u16));
-                best = best.max(all << 64 | owned << 32 | u128::from(nearness) << 16 | site as u128);
-            });
-            let picked = PartitionSet::of(usize::from(best as u16));
-            sites |= picked;
-            for (holders, source) in unsummed.extract_if(.., |(holders, _)| holders.meets(picked)) {
-                holders.each(|site| votes[site][0] -= 1);
-                votes[self.owner(source)][1] -= 1;
-            }
-        }
-        let [mut once, mut twice] = [PartitionSet::EMPTY; 2];
-        for &(holders, _) in edges {
-            let needed = (holders & sites).if_single();
-            (once, twice) = (once | needed, twice | once & needed);
-        }
-        Sums { sites, fragile: sites - own - twice }
-    }
-
-    /// Opens those edges from `vertex` that would take a sum of their own if it had no mirrors.
-    fn open_edges<'l>(
-        &self,
-        vertex: u32,
-        lists: impl Iterator<Item = &'l [u32]>,
-        tolls: &Tolls,
-        Scratch { edges, open, .. }: &mut Scratch<W>,
-    ) {
-        let (home, holders) = (self.owner(vertex), self.holders[vertex as usize]);
-        open.clear();
-        // Its rows go against each list, to vertices that sum along the other.
-        for (way, destinations) in (0..self.directions).rev().zip(lists) {
-            let without_it = |destination: usize| {
-                let Sums { sites, fragile } = self.sums[destination * self.directions + way];
-                sites - ((holders & sites).if_single() & fragile)
+        let (chosen, traffic): (Vec<_>, Vec<_>) = tasks.collect::<Result<_>>()?;
+        let (sums, mut mirrors): (Vec<_>, Vec<_>) = chosen.into_iter().flatten().unzip();
+        let mut traffic = traffic.into_iter().fold(Traffic::new(partitions), Traffic::merged);
+        if let Some((tolls, sweep)) = sweep {
+            self.slices[slice].wanted = count_by_site(&mirrors, partitions);
+            // The slice gets its part of the room. Those that have had no turn yet are taken to want as much.
+            let had_turns = if sweep == 0 { slice + 1 } else { self.slices.len() } as u64;
+            let (wanted, slices) = (&self.slices[slice].wanted, self.slices.len() as u64);
+            let part = |((room, all), &own): ((u64, u64), &u64)| {
+                (u128::from(room * had_turns) * u128::from(own) / u128::from(slices * all).max(1)) as u64
             };
-            let edges = far_edges(destinations, PartitionSet::of(home), edges, without_it).iter();
-            open.extend(edges.map(|&(sites, destination)| (sites, tolls.sum(home, self.owner(destination)))));
+            let room = Vec::from_iter(tolls.room().into_iter().zip(self.wanted()).zip(wanted).map(part));
+            trim(&mut mirrors, wanted, &room);
+            let tiles = self.slices[slice].tiles.iter();
+            tiles.zip(mirrors).for_each(|(tile, mirrors)| self.listing.mirrors[tile.index()] = mirrors);
         }
-        if let Some(bounds) = &self.bounds {
-            open.iter_mut().for_each(|(sites, _)| *sites = *sites & bounds.holders[vertex as usize]);
-        }
+        let (Listing { mirrors, owners }, tiles, bounds) =
+            (&self.listing, &self.slices[slice].tiles, self.bounds.as_ref());
+        let parts = self.sets.par_tiles(meta).enumerate().filter_map(|(tile, sets)| {
+            tiles.binary_search(&TileId(tile as u32)).ok().map(|at| (tile, sets, &sums[at]))
+        });
+        let totals = parts.fold(
+            || Traffic::new(partitions),
+            |mut traffic, (tile, mut sets, sums)| {
+                let home = owners[tile].index();
+                sets.set_sums(sums);
+                if sweep.is_some() {
+                    sets.set_holders(home, &mirrors[tile], meta);
+                }
+                for (row, vertex) in (0..).zip(meta.tile_range(TileId(tile as u32))) {
+                    let relays = bounds.map_or(PartitionSet::EMPTY, |it| it.relays_of(vertex, home));
+                    ((*sets.holders_mut(row) | relays) - PartitionSet::of(home)).each(|site| {
+                        let from = bounds.map_or(home, |it| it.next_hop(site, home));
+                        traffic.add_totals(from, site, sets.directions as u64);
+                    });
+                }
+                traffic
+            },
+        );
+        traffic = traffic.merged(totals.reduce(|| Traffic::new(partitions), Traffic::merged));
+        self.slices[slice].traffic = traffic;
+        Ok(())
     }
 
-    /// Adds the mirrors that serve the open edges for less than they are worth, the best first. Each rack that
-    /// is to hold the vertex gets one in any case.
-    fn choose(
-        &self,
-        vertex: u32,
-        tolls: &Tolls,
-        dice: &mut Rng,
-        Scratch { open, unserved, worth, .. }: &mut Scratch<W>,
-        mirrors: &mut Vec<Mirror>,
-    ) {
-        let home = self.owner(vertex);
-        let relays = self.relays_of(vertex);
-        if relays.is_empty() && open.iter().map(|(_, toll)| toll).sum::<f32>() <= tolls.cheapest_mirror(home)
-        {
-            return;
-        }
-        let (mut chosen, mut any) = (PartitionSet::EMPTY, PartitionSet::EMPTY);
-        // Those that pay by edges which nothing else can serve need no comparing. That settles the greatest hubs.
-        for &(sites, toll) in open.iter() {
-            sites.if_single().each(|site| {
-                worth[site] += toll;
-                any |= sites;
-                if worth[site] > tolls.mirror(home, site) {
-                    chosen |= sites;
-                }
-            });
-        }
-        any.each(|site| worth[site] = 0.0);
-        unserved.clear();
-        unserved.extend(open.iter().filter(|(sites, _)| !sites.meets(chosen)));
-        for &(sites, toll) in unserved.iter() {
-            any |= sites;
-            sites.each(|site| worth[site] += toll);
-        }
-        loop {
-            let mut lacking = PartitionSet::EMPTY;
-            relays.each(|relay| {
-                if !self.mates(relay).meets(chosen) {
-                    lacking |= self.mates(relay)
-                }
-            });
-            let (sites, least) = if lacking.is_empty() { (any - chosen, 0.0) } else { (lacking, f32::MIN) };
-            let mut best = (least, None);
-            sites.each(|site| {
-                let price = if relays.meets(PartitionSet::of(site)) {
-                    tolls.on_relay(site)
-                } else {
-                    tolls.mirror(home, site)
-                };
-                let gain = worth[site] - price + TIE_BREAK * dice.f32();
-                best = if gain > best.0 { (gain, Some(site)) } else { best };
-            });
-            let Some(picked) = best.1.map(PartitionSet::of) else { break };
-            chosen |= picked;
-            for (sites, toll) in unserved.extract_if(.., |(sites, _)| sites.meets(picked)) {
-                sites.each(|site| worth[site] -= toll);
-            }
-        }
-        any.each(|site| worth[site] = 0.0);
-        if chosen.is_empty() {
-            return;
-        }
-        for &(sites, toll) in open.iter() {
-            (sites & chosen).if_single().each(|site| worth[site] += toll);
-        }
-        chosen.each(|site| {
-            let gain = std::mem::take(&mut worth[site]) / tolls.total(home, site);
-            let is_only =
-                self.mates(site).meets(relays) && chosen & self.mates(site) == PartitionSet::of(site);
-            let gain = if is_only { gain + UPLINK_GAIN } else { gain };
-            mirrors.push(Mirror { vertex, site: site as u32, gain });
+    fn move_tiles(&mut self, owners: Vec<Partition>) {
+        let (meta, Listing { mirrors, owners: before }) = (self.dataset.meta(), &mut self.listing);
+        let tiles = self.sets.par_tiles(meta).zip(mirrors).zip(owners.par_iter().zip(&*before));
+        tiles.filter(|(_, (owner, before))| owner != before).for_each(|((mut sets, mirrors), (owner, _))| {
+            mirrors.retain(|it| it.site != owner.0);
+            sets.set_holders(owner.index(), mirrors, meta);
         });
+        *before = owners;
     }
 }

@@ -63,6 +63,11 @@ impl<'a, const W: usize> Bounds<'a, W> {
         Self { racks, mates, relays, holders, sites }
     }
 
+    /// The relays that the total of one of `home`'s vertices passes through.
+    pub fn relays_of(&self, vertex: u32, home: usize) -> PartitionSet<W> {
+        self.holders[vertex as usize] & self.relays[home]
+    }
+
     /// The partition next to `site` on the way to `home`.
     pub fn next_hop(&self, site: usize, home: usize) -> usize {
         Some(self.racks.relay(Partition(site as u32), Partition(home as u32)).index())

@@ -12,9 +12,6 @@ use crate::sample::Sample;
 /// Threads take few tiles at a time, since a hub's tile may take as long as a hundred others.
 pub(crate) const TILES_A_TASK: usize = 16;
 
-/// So many lines stay in a core's cache. A hub's long list overlaps its own misses.
-const MOST_PREFETCHED: usize = 16 << 10;
-
 /// A dataset with its summary.
 pub(crate) struct Survey<'a> {
     pub dataset: &'a Dataset,
@@ -44,12 +41,6 @@ impl Lists {
 
     pub fn stored(&self) -> &[TileEdges] {
         &self.stored[..self.directions]
-    }
-
-    /// Brings a word for each neighbour into the cache. In a loop by itself, many misses are awaited at once.
-    pub fn prefetch(&self, word: impl Fn(usize) -> bool) {
-        let neighbours = self.stored().iter().flat_map(|edges| edges.neighbours.iter().take(MOST_PREFETCHED));
-        std::hint::black_box(neighbours.fold(false, |any, &id| any ^ word(id as usize)));
     }
 
     /// The sources of the edges of the tile's `row`-th vertex, and the destinations if they differ.

@@ -48,6 +48,7 @@ pub(crate) struct Terms {
 }
 
 /// The rows that each partition sends and receives, in all stored directions together.
+#[derive(Clone)]
 pub(crate) struct Traffic {
     sums: Vec<[u64; 2]>,
     totals: Vec<[u64; 2]>,
@@ -63,9 +64,9 @@ impl Traffic {
         self.sums[to][1] += 1;
     }
 
-    pub fn add_total(&mut self, from: usize, to: usize) {
-        self.totals[from][0] += 1;
-        self.totals[to][1] += 1;
+    pub fn add_totals(&mut self, from: usize, to: usize, count: u64) {
+        self.totals[from][0] += count;
+        self.totals[to][1] += count;
     }
 
     pub fn merged(mut self, other: Self) -> Self {
@@ -154,6 +155,7 @@ impl<'a> Tolls<'a> {
         bytes.into_iter().map(|ends| ends.map(|bytes| bytes / mean)).collect()
     }
 
+    pub fn debug(&self, t: &Traffic) -> String { let [s, m] = [&t.sums, &t.totals].map(|rows| rows.iter().map(|[sent, _]| sent).sum::<u64>()); let b = self.busyness(t); let top = |e: usize| { let mut v = Vec::from_iter(b.iter().map(|it| it[e])); v.sort_by(|a, b| b.total_cmp(a)); format!("{:.2} {:.2} {:.2} {:.2}", v[0], v[v.len() / 32], v[v.len() / 8], v[v.len() - 1]) }; format!("sums {s} totals {m} cost {:.0} out {} in {} rows {:?} {:?} price {:.2} room {}", s as f64 + self.terms.price * m as f64, top(0), top(1), self.owned_rows.iter().min(), self.owned_rows.iter().max(), self.terms.price, self.room()[0]) } // DEBUG
     pub fn partitions(&self) -> usize {
         self.links.len()
     }

@@ -174,6 +174,7 @@ impl Plan {
             && self.cells.len() == self.counts.len() * self.layers.len()
             && self.owners.len() == tiles as usize
             && self.owners.iter().all(|owner| owner.0 < self.partitions())
+            && self.listed.0.iter().all(|ids| ids.is_sorted())
             && self.listed.0.iter().flatten().all(|&vertex| u64::from(vertex) < vertices)
             && self.counts.iter().all(|it| it.listed.max(it.mirrors).max(it.tiles) <= vertices)
             && self.counts.iter().all(|it| it.mirrored / u64::from(self.partitions()) <= vertices)

@@ -65,21 +65,36 @@ impl ListedMirrors {
 
     /// The same by vertex.
     pub fn by_vertex(&self) -> MirrorIndex {
-        let vertices = progress::bounded(|| VertexSet::new(self.0.iter().flatten().copied()));
+        let vertices = progress::bounded(|| VertexSet::new(self.by_stretch().flat_map(|it| it.1).copied()));
         let number = |&id: &u32| vertices.number(id).expect("it is in the set");
-        // Each is first its run's end, and is counted down to its start.
+        // Each is first the start of the run before, and is counted up to its own.
         let (mut starts, mut partitions) =
-            (vec![0; vertices.len() + 1], vec![Partition(0); self.count() as usize]);
-        progress::bounded(|| self.0.iter().flatten().for_each(|id| starts[number(id)] += 1));
+            (vec![0; vertices.len() + 2], vec![Partition(0); self.count() as usize]);
+        progress::bounded(|| {
+            self.by_stretch().flat_map(|it| it.1).for_each(|id| starts[number(id) + 2] += 1)
+        });
         (1..starts.len()).for_each(|at| starts[at] += starts[at - 1]);
-        for (partition, ids) in self.0.iter().enumerate().rev() {
+        for (partition, ids) in self.by_stretch() {
             progress::note();
             for at in ids.iter().map(number) {
-                starts[at] -= 1;
-                partitions[starts[at] as usize] = Partition(partition as u32);
+                partitions[starts[at + 1] as usize] = partition;
+                starts[at + 1] += 1;
             }
         }
         MirrorIndex { vertices, starts, partitions }
+    }
+
+    /// All lists' pieces for one stretch of ids after another, so that what is kept by id stays in the cache.
+    fn by_stretch(&self) -> impl Iterator<Item = (Partition, &[u32])> + Clone {
+        const BITS: u32 = 16;
+        let last = self.0.iter().flatten().max().map_or(0, |id| id >> BITS);
+        let (stretches, lists) = (0..=last, (0..).map(Partition).zip(&self.0));
+        stretches.flat_map(move |stretch| {
+            lists.clone().map(move |(partition, ids)| {
+                let [start, end] = [stretch, stretch + 1].map(|it| ids.partition_point(|id| id >> BITS < it));
+                (partition, &ids[start..end])
+            })
+        })
     }
 }
 

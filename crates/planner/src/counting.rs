@@ -3,16 +3,23 @@
 //! A tile's share follows from its own lists and the degrees of hubs. So any machines can count any tiles, and the sum
 //! is the same.
 
+use std::hint::black_box;
+
 use anyhow::Result;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use stratum_base::{Partition, TileId, progress};
 use stratum_graph::summary::End;
 use stratum_graph::{Dataset, Meta, TileEdges};
+use stratum_kernels::scaled;
 use stratum_plan::{Counts, ListedMirrors, MirrorIndex, Racks, VertexSet};
 
+use crate::far_lists::sift;
 use crate::survey::{Lists, TILES_A_TASK};
 use crate::tally::{self, Tally};
+
+/// So many lines stay in a core's cache. A hub's long list overlaps its own misses.
+const MOST_PREFETCHED: usize = 16 << 10;
 
 /// A dataset, and the way to count a split of it. A [`Dataset`] reads its own edges for that.
 pub trait Graph: Sync {
@@ -93,16 +100,32 @@ impl<'a> Counter<'a> {
         let mut tally = Tally::new(partitions, racks, hub_degree, &self.listed);
         let owner = |id: u32| owners[self.meta.tile_of(id).index()].index();
         let end = |id: u32| End { degree: self.hubs.number(id).map_or(0, |at| self.degrees[at]), id };
+        let mut far = Vec::new();
         each_tile(&mut |tile, stored| {
             tally.add_tile(owners[tile.index()]);
+            let home = owners[tile.index()].index();
+            // The degree of a neighbour at home decides nothing.
+            let other_end = |id| if owner(id) == home { End { degree: 0, id } } else { end(id) };
             progress::bounded(|| {
+                // In a loop by itself, many misses of the cache are awaited at once.
+                far.clear();
+                let neighbours =
+                    stored.iter().flat_map(|edges| edges.neighbours.iter().take(MOST_PREFETCHED));
+                sift(&mut far, neighbours.map(|&id| (id, owner(id) != home)));
+                far.iter().for_each(|&id| scaled::fetch(self.listed.of(id), 0, 1));
+                black_box(far.iter().fold(0, |any, &id| any ^ end(id).degree));
                 for (row, id) in self.meta.tile_range(tile).enumerate() {
                     let lists = stored.iter().map(|edges| &edges.neighbours[edges.span(row)]);
-                    tally.add(end(id), 1, lists.map(|list| list.iter().map(|&other| end(other))), owner);
+                    tally.add(
+                        end(id),
+                        1,
+                        lists.map(|list| list.iter().map(|&other| other_end(other))),
+                        owner,
+                    );
                 }
             })
         })?;
-        Ok(Counted { counts: tally.counts, crossing: tally.crossing, hubs: tally.hubs })
+        Ok(tally.finish())
     }
 }
 

@@ -22,8 +22,22 @@ use crate::splits::Split;
 use crate::survey::Survey;
 use crate::tolls::Terms;
 
-/// The most mirrors that a plan lists. Every agent holds the list, and a message may hold it twice.
-const MOST_LISTED: u64 = 6 << 20;
+/// The most mirrors that a plan lists: if its machines have many nodes, and if they have few. An agent holds the list for
+/// each node that it starts, under a cap of its own.
+const MOST_LISTED: [u64; 2] = [6 << 20, 16 << 20];
+const MOST_LISTED_A_MACHINE: u64 = 48 << 20;
+
+/// A list is not tried in place of over so many times as many mirrors of hubs.
+const MOST_REPLACED: u64 = 3;
+
+fn most_listed(plan: &Candidate) -> u64 {
+    let (grid, machines) = (plan.grid(), plan.layout.placement.machines);
+    let nodes = u64::from((grid.partitions * grid.stages).div_ceil(machines));
+    (MOST_LISTED_A_MACHINE / nodes).clamp(MOST_LISTED[0], MOST_LISTED[1])
+}
+
+/// From so many edges on, a pass over them takes seconds.
+const MANY_EDGES: u64 = 1 << 27;
 
 /// A total's bits over a packed partial sum's, as measured. A mirror costs at least that, however slow the links.
 fn least_price(plan: &Candidate) -> f64 {
@@ -55,7 +69,9 @@ impl<'a> Search<'a> {
         let bytes = Listing::search_bytes(&self.graph.meta, split.counts.len(), &split.sizes.racks)?;
         let mirrors = split.counts.iter().map(|counts| counts.mirrors).sum::<u64>();
         let survey = self.graph.survey().filter(|it| it.graph.is_some_and(|it| it.has_edges()));
-        survey.filter(|_| is_open && mirrors <= MOST_LISTED && bytes <= self.resources.cap_bytes)
+        survey.filter(|_| {
+            is_open && mirrors <= MOST_REPLACED * most_listed(plan) && bytes <= self.resources.cap_bytes
+        })
     }
 
     /// Raises a plan's score by what it would lose for want of room for listed mirrors, which only the winner gets.
@@ -78,22 +94,39 @@ impl<'a> Search<'a> {
 
     /// A plan on the same grid as `winner`, which fits, and no slower.
     pub fn with_listed_mirrors(&self, winner: Candidate<'a>) -> Result<Candidate<'a>> {
-        let Some(survey) = self.survey_for_listing(&winner) else { return Ok(winner) };
+        if self.survey_for_listing(&winner).is_none() {
+            return Ok(winner);
+        }
         let winner = Candidate::new(&winner.layout, winner.cut);
-        let (split, price) = (&winner.layout.split, self.price_of_a_mirror(&winner));
-        let others = [self.unburdened(&winner), self.parking_for_mirrors(&winner)].concat();
-        let plans = [&winner].into_iter().chain(&others);
+        Ok(self.best_listed(&winner)?.into_iter().fold(winner, |a, b| min_by(a, b, Candidate::compare)))
+    }
+
+    /// For a large graph, a counted plan with listed mirrors on the grid of an `estimate`. Counting its hubs' mirrors first
+    /// would take as long, and they seldom win.
+    pub fn listed_on_estimate(&self, estimate: &Candidate<'a>) -> Result<Option<Candidate<'a>>> {
+        if self.graph.meta.edges < MANY_EDGES || self.survey_for_listing(estimate).is_none() {
+            return Ok(None);
+        }
+        self.best_listed(&self.on_split(estimate, self.graph.placed(&estimate.layout.split)))
+    }
+
+    /// The best plan with listed mirrors that fits the `winner`'s grid.
+    fn best_listed(&self, winner: &Candidate<'a>) -> Result<Option<Candidate<'a>>> {
+        let Some(survey) = self.survey_for_listing(winner) else { return Ok(None) };
+        let (split, price) = (&winner.layout.split, self.price_of_a_mirror(winner));
+        let others = [self.unburdened(winner), self.parking_for_mirrors(winner)].concat();
+        let plans = [winner].into_iter().chain(&others);
         let plans = Vec::from_iter(plans.map(|plan| (plan, self.room_for_mirrors(plan))));
         let most = |at: usize| plans.iter().map(|(_, room)| room[at]).max().unwrap_or(0);
         let room = Vec::from_iter((0..split.counts.len()).map(most));
         if room.iter().all(|&room| room == 0) || price.is_infinite() {
-            return Ok(winner);
+            return Ok(None);
         }
         let terms = Terms {
-            total_bytes: least_price(&winner),
+            total_bytes: least_price(winner),
             price,
             room,
-            most_listed: MOST_LISTED / u64::from(split.partitions()),
+            most_listed: most_listed(winner) / u64::from(split.partitions()),
             shares: split.sizes.shares(),
             may_move_tiles: winner.is_paced_by_links()
                 && self.job.plan.random_tiles.is_none()
@@ -105,10 +138,10 @@ impl<'a> Search<'a> {
             warn(
                 "this host has too little memory to choose mirrors one by one, so the plan sends more than it need",
             );
-            return Ok(winner);
+            return Ok(None);
         }
         let listing = Listing::search(survey, &split.owners, &split.sizes.racks, &terms)?;
-        let (counted, mut best) = (Memo::default(), winner.clone());
+        let (counted, mut best) = (Memo::default(), None);
         // A plan that gives up most of the mirrors is not worth counting.
         let is_roomy = |room: &[u64]| 2 * room.iter().sum::<u64>() >= listing.count();
         for (plan, room) in plans[..1].iter().chain(plans[1..].iter().filter(|(_, room)| is_roomy(room))) {
@@ -123,8 +156,7 @@ impl<'a> Search<'a> {
                     // Fewer mirrors may have paid than it has parked for.
                     let recut =
                         (tried.layers_that(Stash::Park) > 0).then(|| Candidate::best_cut(&tried.layout));
-                    best =
-                        [tried].into_iter().chain(recut).fold(best, |a, b| min_by(a, b, Candidate::compare));
+                    best = best.into_iter().chain([tried]).chain(recut).min_by(Candidate::compare);
                     break;
                 }
             }

@@ -57,7 +57,8 @@ impl<const WORDS: usize> PartitionSet<WORDS> {
             digits.iter_mut().for_each(|digit| (*digit, carry) = (*digit ^ carry, *digit & carry));
         }
         let any = digits.iter().fold(Self::EMPTY, |any, &digit| any | digit);
-        let most = digits.iter().rfold(any, |most, &digit| if most.meets(digit) { most & digit } else { most });
+        let most =
+            digits.iter().rfold(any, |most, &digit| if most.meets(digit) { most & digit } else { most });
         (most, digits[1..].iter().any(|digit| !digit.is_empty()))
     }
 

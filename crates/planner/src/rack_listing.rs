@@ -7,6 +7,7 @@ use std::ops::BitOr;
 
 use rayon::prelude::*;
 use stratum_base::Partition;
+use stratum_kernels::Pages;
 use stratum_plan::Racks;
 
 use crate::partition_set::PartitionSet;
@@ -40,14 +41,18 @@ pub(crate) struct Bounds<'a, const W: usize> {
     /// By partition, its relays. Their racks' rows pass through them, so a sum or a total there costs nothing more.
     pub relays: Vec<PartitionSet<W>>,
     /// By vertex, the partitions of the racks that hold it.
-    pub holders: Vec<PartitionSet<W>>,
+    pub holders: Pages<PartitionSet<W>>,
     /// By vertex and stored direction, those of the racks that sum for it.
     pub sites: Vec<PartitionSet<W>>,
 }
 
 impl<'a, const W: usize> Bounds<'a, W> {
     /// `holders` and `sites` are sets of racks.
-    pub fn new(racks: &'a Racks, mut holders: Vec<PartitionSet<W>>, mut sites: Vec<PartitionSet<W>>) -> Self {
+    pub fn new(
+        racks: &'a Racks,
+        mut holders: Pages<PartitionSet<W>>,
+        mut sites: Vec<PartitionSet<W>>,
+    ) -> Self {
         let set = |all: &mut dyn Iterator<Item = u32>| {
             all.map(|it| PartitionSet::of(it as usize)).fold(PartitionSet::EMPTY, BitOr::bitor)
         };

@@ -4,6 +4,7 @@ use stratum_graph::Meta;
 use stratum_graph::summary::{End, Sampled};
 use stratum_plan::{Counts, MirrorIndex, Racks};
 
+use crate::counting::Counted;
 use crate::tally::{self, Tally};
 use crate::uplinks::Crossing;
 
@@ -50,12 +51,13 @@ impl Sample {
             let lists = neighbours.iter().map(|list| list.iter().copied());
             tally.add(*vertex, times, lists, &owner);
         }
-        let mut mean = tally::mean(&tally.counts, WEIGHT_PARTS);
+        let Counted { counts, crossing, hubs } = tally.finish();
+        let mut mean = tally::mean(&counts, WEIGHT_PARTS);
         for flow in [&mut mean.forward, &mut mean.backward] {
             // Thinning hides edges, but their total is known.
             flow.local_edges = (self.graph_edges / u64::from(partitions)).saturating_sub(flow.remote_edges);
         }
-        (mean, tally.hubs.div_ceil(WEIGHT_PARTS), Crossing::means(racks, &tally.crossing, WEIGHT_PARTS))
+        (mean, hubs.div_ceil(WEIGHT_PARTS), Crossing::means(racks, &crossing, WEIGHT_PARTS))
     }
 
     /// The share of edges whose source is far from their destination, and too minor to stay in cache.

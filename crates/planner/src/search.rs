@@ -27,6 +27,8 @@ const BATCH: usize = 8;
 const LASTING_STRAIN: [f64; 2] = [0.7, 0.3];
 /// A counted plan wins unless an estimate is better by this factor.
 const ESTIMATE_ERROR: f64 = 1.02;
+/// The same while no split by degree has been counted, so that all estimates take their partitions to be even.
+const UNEVEN_ESTIMATE: f64 = 1.2;
 /// The most splits that are counted once one fits, and before one does.
 const MOST_COUNTS: [usize; 2] = [4, 12];
 
@@ -54,10 +56,13 @@ impl<'a> Search<'a> {
     pub fn run(&self) -> Result<Vec<Candidate<'a>>> {
         let (mut counted, mut fitted) = (Counted::default(), Vec::new());
         let mut waiting = self.bounded_grids()?;
-        let mut winner: Option<Candidate> = None;
+        self.fit_promising(&mut waiting, &mut fitted, &counted)?;
+        let mut winner = self.listed_on_estimate(&fitted[0])?;
+        let is_listed = winner.is_some();
         loop {
             self.fit_promising(&mut waiting, &mut fitted, &counted)?;
-            let beaten = |winner: &Candidate| fitted[0].score * ESTIMATE_ERROR < winner.score;
+            let error = if is_listed { UNEVEN_ESTIMATE } else { ESTIMATE_ERROR };
+            let beaten = |winner: &Candidate| fitted[0].score * error < winner.score;
             let patient = counted.keys.len() < MOST_COUNTS[usize::from(winner.is_none())];
             if !(fitted[0].fits() && patient && winner.as_ref().is_none_or(beaten)) {
                 break;
@@ -71,7 +76,8 @@ impl<'a> Search<'a> {
             };
             winner = winner.into_iter().chain(exact).filter(Candidate::fits).min_by(Candidate::compare);
         }
-        let first = self.with_listed_mirrors(winner.map_or_else(|| self.last_resort(&fitted[0]), Ok)?)?;
+        let first = winner.map_or_else(|| self.last_resort(&fitted[0]), Ok)?;
+        let first = if is_listed { first } else { self.with_listed_mirrors(first)? };
         fitted.retain(|other| other.grid() != first.grid());
         Ok([first].into_iter().chain(fitted).collect())
     }

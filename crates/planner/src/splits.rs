@@ -215,6 +215,22 @@ impl<'a> Splits<'a> {
         )
     }
 
+    /// An `estimate`, with its tiles really assigned.
+    pub fn placed(&self, estimate: &Split) -> Split {
+        let owners = self.place(self.survey().expect("only data has tiles"), &estimate.sizes).to_vec();
+        let mut counts = estimate.counts.clone();
+        counts.iter_mut().for_each(|it| it.tiles = 0);
+        owners.iter().for_each(|owner| counts[owner.index()].tiles += 1);
+        self.counted(
+            &estimate.sizes,
+            estimate.hub_degree,
+            estimate.hubs,
+            counts,
+            estimate.crossing.clone(),
+            owners,
+        )
+    }
+
     /// A counted split with listed mirrors in place of its hubs'.
     pub fn with_listed(&self, split: &Split, listing: &Listing) -> Result<Split> {
         let listed = listing.listed(split.counts.len());

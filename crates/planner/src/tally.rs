@@ -9,12 +9,16 @@ use stratum_graph::summary::End;
 use stratum_kernels::neighbours::{most_bits, most_byte_bits};
 use stratum_plan::{Choices, Counts, Cover, Flow, MirrorIndex, Racks};
 
+use crate::counting::Counted;
+
 /// Every partition's counts so far.
 pub(crate) struct Tally<'a> {
-    pub counts: Vec<Counts>,
+    counts: Vec<Counts>,
     /// By rack, the part of them that crosses its uplink.
-    pub crossing: Vec<Counts>,
-    pub hubs: u64,
+    crossing: Vec<Counts>,
+    hubs: u64,
+    /// If so, only the forward flows are counted.
+    is_symmetric: bool,
     racks: &'a Racks,
     hub_degree: u64,
     listed: &'a MirrorIndex,
@@ -37,6 +41,7 @@ impl<'a> Tally<'a> {
             counts: vec![Counts::default(); partitions],
             crossing: vec![Counts::default(); racks.each().len()],
             hubs: 0,
+            is_symmetric: false,
             racks,
             hub_degree,
             listed,
@@ -47,6 +52,16 @@ impl<'a> Tally<'a> {
             mirrors: Vec::new(),
             last_mirrored: vec![None; partitions],
         }
+    }
+
+    pub fn finish(self) -> Counted {
+        let Self { mut counts, mut crossing, hubs, is_symmetric, .. } = self;
+        counts
+            .iter_mut()
+            .chain(&mut crossing)
+            .filter(|_| is_symmetric)
+            .for_each(|it| it.backward = it.forward);
+        Counted { counts, crossing, hubs }
     }
 
     pub fn add_tile(&mut self, owner: Partition) {
@@ -65,25 +80,33 @@ impl<'a> Tally<'a> {
         progress::note();
         let home = owner(vertex.id);
         self.hubs += times * u64::from(u64::from(vertex.degree) > self.hub_degree);
-        let ways: &[&[bool]] = if neighbours.len() == 1 { &[&[false, true]] } else { &[&[false], &[true]] };
+        self.is_symmetric = neighbours.len() == 1;
         let (listed, hub_degree) = (self.listed, self.hub_degree);
         self.counts[home].listed += times * u64::from(!listed.of(vertex.id).is_empty());
         self.mirrors.extend(listed.of(vertex.id).iter().map(|site| site.index()));
         let mut edges = std::mem::take(&mut self.edges);
-        for (ways, list) in ways.iter().zip(neighbours) {
+        for (backward, list) in [false, true].into_iter().zip(neighbours) {
             // Only the edges that have a choice wait for the cover. The others are counted at once.
             edges.clear();
+            let mut local = 0;
             for other in list {
+                let its_owner = owner(other.id);
+                if its_owner == home {
+                    local += 1;
+                    continue;
+                }
                 let hub = vertex.hub_end(other, hub_degree);
-                let usual = if hub == Some(other) { home } else { owner(other.id) };
+                let usual = if hub == Some(other) { home } else { its_owner };
                 if hub == Some(vertex) && usual != home && self.last_mirrored[usual].replace(vertex) != hub {
                     self.mirrors.push(usual);
                 }
                 match if usual == home { &[] } else { listed.of(other.id) } {
-                    [] => self.add_term(usual),
+                    [] => self.add_terms(usual, 1),
+                    mirrors if mirrors.binary_search(&Partition(home as u32)).is_ok() => local += 1,
                     mirrors => edges.push(Choices { usual: Partition(usual as u32), mirrors }),
                 }
             }
+            self.add_terms(home, local);
             if !edges.is_empty() {
                 let needed =
                     self.touched.iter().map(|&site| Choices { usual: Partition(site as u32), mirrors: &[] });
@@ -91,34 +114,34 @@ impl<'a> Tally<'a> {
             }
             for &edge in &edges {
                 let site = self.cover.site(edge).index();
-                for &backward in ways.iter().filter(|_| site != home) {
+                if site != home {
                     flow(&mut self.counts[home], backward).delegated_edges += times;
                     flow(&mut self.counts[site], backward).adopted_edges += times;
                 }
-                self.add_term(site);
+                self.add_terms(site, 1);
             }
-            for &backward in *ways {
-                self.close_sums(home, backward, times);
-            }
+            self.close_sums(home, backward, times);
             self.touched.drain(..).for_each(|site| self.terms[site] = 0);
         }
         self.edges = edges;
         self.close_mirrors(home, times);
     }
 
-    fn add_term(&mut self, site: usize) {
-        if self.terms[site] == 0 {
+    fn add_terms(&mut self, site: usize, count: u64) {
+        if self.terms[site] == 0 && count > 0 {
             self.touched.push(site);
         }
-        self.terms[site] += 1;
+        self.terms[site] += count;
     }
 
     /// The partition through which `site` deals with `home`.
+    #[inline]
     fn relay(&self, site: usize, home: usize) -> usize {
         self.racks.relay(Partition(site as u32), Partition(home as u32)).index()
     }
 
     /// The racks of two partitions, if they differ.
+    #[inline]
     fn uplinks(&self, ends: [usize; 2]) -> Option<[usize; 2]> {
         Some(ends.map(|end| self.racks.of(Partition(end as u32)))).filter(|[from, to]| from != to)
     }
@@ -246,7 +269,7 @@ mod tests {
             let list = if id == 0 { 1..4 } else { 0..1 };
             tally.add(end(id), 1, [list.map(end)].into_iter(), |id| id.div_ceil(2) as usize);
         }
-        tally.counts
+        tally.finish().counts
     }
 
     #[test]

@@ -4,6 +4,8 @@
 use stratum_base::Partition;
 use stratum_graph::{Direction, Meta};
 
+use crate::evening::Loads;
+
 /// What each end of a partial sum is charged, unless it is busy.
 const USUAL: f32 = 0.5;
 
@@ -26,11 +28,8 @@ const LEAST_GAIN: f64 = 0.005;
 /// A row that is owned takes as much memory as this many mirrors, at most.
 const MIRRORS_PER_ROW: u64 = 3;
 
-/// No tile is moved unless a partition has this many times its share of the traffic.
-const TOLERATED: f64 = 1.08;
-
-/// One move shrinks a partition by this factor at most.
-const MOST_RELIEF: f64 = 1.3;
+/// The share by which a partition's rows may grow if it has no memory to spare, and if it has plenty.
+const GROWTH: [f64; 2] = [0.02, 0.12];
 
 /// What mirrors cost, and where they fit.
 pub(crate) struct Terms {
@@ -48,15 +47,16 @@ pub(crate) struct Terms {
 }
 
 /// The rows that each partition sends and receives, in all stored directions together.
-#[derive(Clone)]
 pub(crate) struct Traffic {
     sums: Vec<[u64; 2]>,
     totals: Vec<[u64; 2]>,
+    /// By tile, the sums that its vertices receive, and the totals that they send.
+    pub by_tile: Vec<[u32; 2]>,
 }
 
 impl Traffic {
     pub fn new(partitions: usize) -> Self {
-        Self { sums: vec![[0; 2]; partitions], totals: vec![[0; 2]; partitions] }
+        Self { sums: vec![[0; 2]; partitions], totals: vec![[0; 2]; partitions], by_tile: Vec::new() }
     }
 
     pub fn add_sum(&mut self, from: usize, to: usize) {
@@ -64,9 +64,9 @@ impl Traffic {
         self.sums[to][1] += 1;
     }
 
-    pub fn add_totals(&mut self, from: usize, to: usize, count: u64) {
-        self.totals[from][0] += count;
-        self.totals[to][1] += count;
+    pub fn add_total(&mut self, from: usize, to: usize) {
+        self.totals[from][0] += 1;
+        self.totals[to][1] += 1;
     }
 
     pub fn merged(mut self, other: Self) -> Self {
@@ -131,18 +131,29 @@ impl<'a> Tolls<'a> {
         self.terms.room.iter().map(|room| room.saturating_sub(taken)).collect()
     }
 
-    /// Sizes that would relieve the partitions which tolls cannot, if there are any, and memory is to spare.
-    pub fn sizes_for_even_traffic(&self, traffic: &Traffic, wanted: &[u64]) -> Option<Vec<f64>> {
-        let busyness =
-            Vec::from_iter(self.busyness(traffic).into_iter().map(|[sent, received]| sent.max(received)));
-        let has_room = self.room_in_memory().iter().zip(wanted).all(|(room, wanted)| *room > 2 * wanted);
-        if !(self.terms.may_move_tiles && has_room && busyness.iter().any(|&it| it > TOLERATED)) {
-            return None;
-        }
-        let relieved = |(&rows, busyness): (&u64, f64)| rows as f64 / busyness.clamp(1.0, MOST_RELIEF);
-        let rows = Vec::from_iter(self.owned_rows.iter().zip(busyness).map(relieved));
-        let mean = rows.iter().sum::<f64>() / rows.len() as f64;
-        Some(rows.iter().map(|rows| rows / mean).collect())
+    /// What decides which tiles move, if any may. They come in groups of so many.
+    pub fn loads(&self, traffic: &Traffic, wanted: &[u64], tiles_a_group: usize) -> Option<Loads<'a>> {
+        let Terms { shares, total_bytes, .. } = self.terms;
+        let weight = |tiles: &[[u32; 2]]| {
+            tiles.iter().map(|&[sums, totals]| f64::from(sums) + total_bytes * f64::from(totals)).sum::<f64>()
+        };
+        let weights = Vec::from_iter(traffic.by_tile.chunks(tiles_a_group).map(weight));
+        let group_rows = tiles_a_group as u64 * self.tile_rows;
+        let spare = self.terms.room.iter().zip(wanted).map(|(room, wanted)| room.saturating_sub(*wanted));
+        let spare = spare.sum::<u64>() / wanted.len() as u64 / MIRRORS_PER_ROW;
+        let room = |(&now, &first): (&u64, &u64)| {
+            let [least, most] = GROWTH.map(|share| (share * first as f64) as u64);
+            (first + spare.clamp(least, most)).saturating_sub(now) / group_rows
+        };
+        self.terms.may_move_tiles.then(|| Loads {
+            busyness: self.busyness(traffic).into_iter().map(|[sent, received]| sent.max(received)).collect(),
+            shares,
+            // Each of its vertices gets a mirror where it was, and a sum from there.
+            tear: f64::from(self.directions) * total_bytes * (group_rows * wanted.len() as u64) as f64
+                / weights.iter().sum::<f64>().max(1.0),
+            weights,
+            room: self.owned_rows.iter().zip(&self.first_rows).map(room).collect(),
+        })
     }
 
     /// What each partition sends and receives, over its share of all.
@@ -155,7 +166,6 @@ impl<'a> Tolls<'a> {
         bytes.into_iter().map(|ends| ends.map(|bytes| bytes / mean)).collect()
     }
 
-    pub fn debug(&self, t: &Traffic) -> String { let [s, m] = [&t.sums, &t.totals].map(|rows| rows.iter().map(|[sent, _]| sent).sum::<u64>()); let b = self.busyness(t); let top = |e: usize| { let mut v = Vec::from_iter(b.iter().map(|it| it[e])); v.sort_by(|a, b| b.total_cmp(a)); format!("{:.2} {:.2} {:.2} {:.2}", v[0], v[v.len() / 32], v[v.len() / 8], v[v.len() - 1]) }; format!("sums {s} totals {m} cost {:.0} out {} in {} rows {:?} {:?} price {:.2} room {}", s as f64 + self.terms.price * m as f64, top(0), top(1), self.owned_rows.iter().min(), self.owned_rows.iter().max(), self.terms.price, self.room()[0]) } // DEBUG
     pub fn partitions(&self) -> usize {
         self.links.len()
     }

@@ -81,7 +81,7 @@ impl TileGraph {
 pub(crate) struct Tiles {
     pub groups: TileGraph,
     tiles: usize,
-    tiles_a_group: usize,
+    pub tiles_a_group: usize,
 }
 
 impl Tiles {
@@ -131,11 +131,11 @@ impl Tiles {
         self.groups.loads_by_owner(self.by_group(owners).iter().map(|owner| owner.0), partitions)
     }
 
-    fn by_tile(&self, owners: &[Partition]) -> Vec<Partition> {
+    pub fn by_tile(&self, owners: &[Partition]) -> Vec<Partition> {
         (0..self.tiles).map(|tile| owners[tile / self.tiles_a_group]).collect()
     }
 
-    fn by_group(&self, owners: &[Partition]) -> Vec<Partition> {
+    pub fn by_group(&self, owners: &[Partition]) -> Vec<Partition> {
         owners.iter().copied().step_by(self.tiles_a_group).collect()
     }
 }

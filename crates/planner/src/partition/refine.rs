@@ -150,7 +150,17 @@ impl<'a> Deal<'a> {
         }
         choices.extend((0..STRANGERS.min(partitions)).map(|i| (member + sweep * STRANGERS + i) % partitions));
         let home = self.owners[member] as usize;
-        let change = |to: usize| self.balance_change(member, to) + self.pull[home] - self.pull[to];
+        // As `balance_change`, with all that is the same for every choice worked out once.
+        let load = self.graph.loads[member];
+        let price: Load = std::array::from_fn(|kind| {
+            2.0 * self.mean[ROWS] * self.weights[kind] * load[kind] / (self.mean[kind] * self.mean[kind])
+        });
+        let cost = |at: usize, times: f64| {
+            let held = (0..3).map(|kind| price[kind] * (self.loads[at][kind] + times * load[kind]));
+            held.sum::<f64>() / self.shares[at] - self.pull[at]
+        };
+        let present = cost(home, -0.5);
+        let change = |to: usize| cost(to, 0.5) - present;
         let best = least_by(choices.iter().copied().filter(|&to| to != home), change);
         let best = best.filter(|&to| change(to) < -1e-9);
         choices.into_iter().for_each(|partition| self.pull[partition] = 0.0);

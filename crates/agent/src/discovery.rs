@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, Once};
+use std::time::{Duration, Instant};
 
-use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SILENCE};
 use stratum_base::{lock, say};
 use stratum_cluster::arithmetic::due_check;
 use stratum_cluster::assignment::{ASSIGNMENT_FILE, Assignment};
@@ -119,7 +120,10 @@ fn query(
         // It may take seconds to come, and to ask the same process again would only make that longer.
         static ASKED: Mutex<BTreeSet<SocketAddr>> = Mutex::new(BTreeSet::new());
         lock(&ASKED).insert(address).then_some(())?;
-        let answer = context.client.json(address, &Query::Assignment);
+        let is_first = directory.is_heavy && own == AssignmentId::default();
+        let passed_on = is_first.then(|| from_a_senior(context, &directory)).flatten();
+        let answer =
+            passed_on.map_or_else(|| context.client.json(address, &Query::Assignment), |it| Ok(Some(it)));
         lock(&ASKED).remove(&address);
         answer.ok()?
     } else {
@@ -135,6 +139,26 @@ fn query(
     }
     let assignment = assignment.filter(|assignment| is_checked(context, assignment));
     Some(Discovered { directory, assignment })
+}
+
+/// The first few machines of the roster ask the submitter, and each of the others asks one of those, unless it is slow.
+fn from_a_senior(context: &AgentContext, directory: &Directory) -> Option<Arc<Assignment>> {
+    let machines = directory.roster.contacts();
+    let (seniors, place) = (machines.len().isqrt(), machines.keys().position(|it| *it == context.name)?);
+    let senior = machines.values().nth(place % seniors).filter(|_| place >= seniors)?.address;
+    let began = Instant::now();
+    let ask = |query: &Query, patience: Duration| {
+        context
+            .client
+            .bytes_unless(senior, query, Some(&(Arc::new(move || began.elapsed() > patience) as _)))
+            .ok()
+    };
+    while serde_json::from_slice::<Directory>(&ask(&Query::Directory, LATE)?).ok()?.assignment
+        != directory.assignment
+    {
+        (began.elapsed() < LATE).then(|| std::thread::sleep(POLL))?;
+    }
+    serde_json::from_slice(&ask(&Query::Assignment, SILENCE)?).ok()?
 }
 
 /// Whether this build is known to compute `assignment` as its issuer does. If not, the agent files it and ends, so that

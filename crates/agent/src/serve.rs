@@ -49,7 +49,7 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
             let etcd = context.etcd.state().endpoints();
             let (roster, submitter) = (lock(&context.roster).clone(), context.address_of(None).ok());
             let interface = crate::arrival::jobs_interface(context);
-            json_answer(&Directory { assignment, etcd, roster, submitter, interface })
+            json_answer(&Directory { assignment, etcd, roster, submitter, interface, is_heavy: false })
         }
         Query::Epoch(Wanted::FreshShard(generation, epoch, node, offset)) => {
             Ok(Box::new(Cursor::new(context.outbox.piece_of_shard(generation, epoch, node, offset)?)))
@@ -68,6 +68,9 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::Tiles(request) => bytes_answer(super::tiles::answer(context, &request)),
         Query::Count(task) => {
             bytes_answer(watched(|| Ok(serde_json::to_vec(&super::counting::count(context, &task)?)?)))
+        }
+        Query::Prefetch(task) => {
+            bytes_answer(watched(|| super::tiles::prefetch(context, &task)).map(|()| Vec::new()))
         }
         Query::FetchAhead(ahead) => bytes_answer(
             super::tiles::fetch_ahead(context, &ahead).and_then(|()| Ok(serde_json::to_vec(&())?)),

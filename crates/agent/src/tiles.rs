@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use stratum_base::progress::watched;
 use stratum_base::{NodeId, Partition, lock, warn};
 use stratum_cluster::assignment::Assignment;
-use stratum_cluster::net::{Ahead, Query};
+use stratum_cluster::net::{Ahead, Prefetch, Query};
 use stratum_cluster::process::background;
 use stratum_graph::partial::Unwritable;
 use stratum_plan::{Amendment, Stash};
@@ -197,6 +197,16 @@ pub fn fetch_ahead(context: &AgentContext, Ahead { tiles, listed, hub_degree, hu
         .filter(|it| is_silent(it))
         .for_each(|it| *it = context.name.to_string());
     context.tile_cache.fetch_ahead(sources(context, &assignment), &shares, tiles, listed)
+}
+
+/// Fetches tiles while the first plan is made. That may give it others, so they must leave most of the disk free.
+pub fn prefetch(
+    context: &AgentContext,
+    Prefetch { location, fingerprint, tiles, bytes }: &Prefetch,
+) -> Result<()> {
+    let has_room = stratum_planner::free_disk_bytes(&context.store.0.root)? / 8 >= *bytes;
+    let go_on = || has_room && context.assignment().is_none();
+    context.tile_cache.prefetch(Sources { location, fingerprint, network: context }, tiles, go_on)
 }
 
 /// Makes sure of a spare copy of `partition`'s tiles.

@@ -447,6 +447,11 @@ pub fn differences(key: &str, before: &Value, now: &Value, changes: &mut Vec<Str
 }
 
 impl Assignment {
+    /// Whether one host would take seconds to send it to all its machines. A tile or a mirror takes two or three bytes.
+    pub fn is_heavy(&self) -> bool {
+        (self.plan.listed.count() + self.plan.owners.len() as u64) * self.spec.machines.len() as u64 > 1 << 27
+    }
+
     /// Gives each of the plan's machines a slot. The id, etcd and what has been reported are left to fill in.
     pub fn new(subject: Subject, planned: &Planned, resources: Resources, goal: Goal) -> Self {
         let plan = planned.plan.clone();

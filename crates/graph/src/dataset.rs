@@ -18,7 +18,7 @@ use crate::mirror_rows::{MIRRORS_FILE, MirrorRows};
 use crate::names::{FromStart, NAME_FILES, NAME_LIST_FILE};
 use crate::summary::{SUMMARY_FILE, Summary};
 use crate::table::{DataFile, Folder, STACK_ROWS, Table, checksum, open_at_once, salted};
-use crate::{Candidate, Direction, Labels, Meta, PART_DIGESTS_FILE, PairEnd, TileEdges};
+use crate::{Candidate, Direction, Labels, Meta, Nearby, PART_DIGESTS_FILE, PairEnd, TileEdges};
 
 /// What is known of a vertex besides its features and label.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -191,10 +191,21 @@ impl Dataset {
 
     /// Reads one [`Vertex`] for each of `rows`.
     pub fn read_vertices(&self, rows: Range<u32>, into: &mut [Vertex]) -> Result<()> {
+        self.read_mirrors_vertices(rows, into, None)
+    }
+
+    /// The same for one of many short runs of rows, which rise. A partial copy's packed ones are then read in blocks.
+    pub fn read_mirrors_vertices(
+        &self,
+        rows: Range<u32>,
+        into: &mut [Vertex],
+        mut nearby: Option<&mut Nearby>,
+    ) -> Result<()> {
         assert_eq!(into.len(), rows.len(), "the buffer must fit rows {rows:?}");
         let mut stored = [[0u32; 5]; STACK_ROWS];
         for (first, block) in rows.step_by(STACK_ROWS).zip(into.chunks_mut(STACK_ROWS)) {
-            self.read_table(Table::Vertices, first..first + block.len() as u32, &mut stored[..block.len()])?;
+            let rows = first..first + block.len() as u32;
+            self.read_rows(Table::Vertices, rows, &mut stored[..block.len()], nearby.as_deref_mut())?;
             for (vertex, &[original_id, in_degree, out_degree, self_loops, split]) in
                 block.iter_mut().zip(&stored)
             {
@@ -213,11 +224,21 @@ impl Dataset {
 
     /// Reads `meta.features` numbers for each of `rows`.
     pub fn read_features(&self, rows: Range<u32>, into: &mut [f32]) -> Result<()> {
+        self.read_mirrors_features(rows, into, None)
+    }
+
+    /// As [`Self::read_mirrors_vertices`].
+    pub fn read_mirrors_features(
+        &self,
+        rows: Range<u32>,
+        into: &mut [f32],
+        nearby: Option<&mut Nearby>,
+    ) -> Result<()> {
         let Some(window) = self.meta.feature_window else {
-            return self.read_table(Table::Features, rows, into);
+            return self.read_rows(Table::Features, rows, into, nearby);
         };
         assert_eq!(into.len(), rows.len() * self.meta.features, "the buffer must fit rows {rows:?}");
-        self.read_table(Table::Features, rows.clone(), &mut into[..rows.len() * (1 + window)])?;
+        self.read_rows(Table::Features, rows.clone(), &mut into[..rows.len() * (1 + window)], nearby)?;
         crate::window::expand(into, self.meta.features, window);
         Ok(())
     }
@@ -225,6 +246,16 @@ impl Dataset {
     /// Reads `meta.labels.width()` numbers for each of `rows`. An unlabelled vertex has zeros.
     pub fn read_labels(&self, rows: Range<u32>, into: &mut [f32]) -> Result<()> {
         self.read_table(Table::Labels, rows, into)
+    }
+
+    /// As [`Self::read_mirrors_vertices`].
+    pub fn read_mirrors_labels(
+        &self,
+        rows: Range<u32>,
+        into: &mut [f32],
+        nearby: Option<&mut Nearby>,
+    ) -> Result<()> {
+        self.read_rows(Table::Labels, rows, into, nearby)
     }
 
     /// The id and degree of each vertex whose degree is above `above_degree`, by id. It takes time in
@@ -267,6 +298,34 @@ impl Dataset {
         &self.tables[table as usize]
     }
 
+    /// As [`Self::read_table`], which it leaves all rows to unless each is packed and intact.
+    fn read_rows<T: Pod>(
+        &self,
+        table: Table,
+        rows: Range<u32>,
+        into: &mut [T],
+        nearby: Option<&mut Nearby>,
+    ) -> Result<()> {
+        let are_packed = nearby.is_some_and(|nearby| {
+            let each = cast_slice_mut(into).chunks_exact_mut(table.row_bytes(&self.meta) as usize);
+            each.len() == rows.len()
+                && each.zip(rows.clone()).all(|(row, id)| {
+                    self.packed_at(table, id, nearby).is_some()
+                        && self.read_mirror_row(table, id, row, nearby)
+                        && self.is_in_range(table, row)
+                })
+        });
+        if are_packed { Ok(()) } else { self.read_table(table, rows, into) }
+    }
+
+    /// Where a mirror's row belongs, unless its table has a checksum for it. A reader would then take that row.
+    pub(crate) fn packed_at(&self, table: Table, id: u32, nearby: &mut Nearby) -> Option<(&MirrorRows, u64)> {
+        let (packed, checksum) =
+            (self.mirror_rows.as_ref()?, table.spans(&self.meta, &(id..id + 1))[1].start);
+        let is_in_table = self.table_file(table).has_checksum_at(checksum, nearby).ok()?;
+        (!is_in_table).then(|| Some((packed, packed.offset(&self.meta, table, id, nearby)?)))?
+    }
+
     /// Reads and checks `rows`, which must fill `into` exactly.
     pub(crate) fn read_table<T: Pod>(&self, table: Table, rows: Range<u32>, into: &mut [T]) -> Result<()> {
         let (into, row_bytes): (&mut [u8], _) = (cast_slice_mut(into), table.row_bytes(&self.meta) as usize);
@@ -281,7 +340,9 @@ impl Dataset {
             file.read_at(checksums.start + 4 * u64::from(skipped), stored)?;
             for ((row, &stored), id) in block.chunks_mut(row_bytes).zip(&*stored).zip(rows.start + skipped..)
             {
-                if self.row_checksum(id, row) != stored && !self.read_mirror_row(table, id, row) {
+                if self.row_checksum(id, row) != stored
+                    && !self.read_mirror_row(table, id, row, &mut Nearby::default())
+                {
                     return Err(file.corrupt(format_args!("row {id} is missing or fails its checksum")));
                 }
                 self.check_range(table, id, row)?;
@@ -291,9 +352,10 @@ impl Dataset {
     }
 
     /// Reads a row that its table lacks, and returns whether it was there and intact.
-    fn read_mirror_row(&self, table: Table, id: u32, row: &mut [u8]) -> bool {
-        let mut stored = [0; 4];
-        self.mirror_rows.as_ref().is_some_and(|it| it.read(&self.meta, table, id, &mut [row, &mut stored]))
+    fn read_mirror_row(&self, table: Table, id: u32, row: &mut [u8], nearby: &mut Nearby) -> bool {
+        let (mut stored, Some(packed)) = ([0; 4], &self.mirror_rows) else { return false };
+        let offset = packed.offset(&self.meta, table, id, nearby);
+        offset.is_some_and(|offset| packed.read(offset, &mut [row, &mut stored], nearby).is_ok())
             && self.row_checksum(id, row) == u32::from_ne_bytes(stored)
     }
 

@@ -17,6 +17,7 @@ mod likeness;
 mod meta;
 mod mirror_rows;
 mod names;
+mod nearby;
 mod order;
 mod outdated;
 mod pairs;
@@ -47,6 +48,7 @@ pub use names::{
     CLASSES_FILE, COLUMNS_FILE, Columns, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, LABEL_COLUMNS_FILE,
     LIKE_FILE, NAME_FILES, NAME_LIST_FILE, NODE_TYPES_FILE, PAIR_TYPES_FILE, Span,
 };
+pub use nearby::Nearby;
 pub use pairs::{Candidate, PairEnd, Pairs};
 pub use replace::dataset_file_names;
 pub use source::{

@@ -9,9 +9,9 @@ use std::os::unix::fs::FileExt;
 
 use bytemuck::{bytes_of_mut, cast_slice, cast_slice_mut};
 
-use crate::Meta;
 use crate::table::Table;
 use crate::tags::{TAG_BYTES, Tags, Units};
+use crate::{Meta, Nearby};
 
 pub(crate) const MIRRORS_FILE: &str = "mirrors.bin";
 /// The tables that a mirror has a row of.
@@ -35,11 +35,17 @@ impl MirrorRows {
     pub fn create(file: File, meta: &Meta, tags: &Tags, ids: &[u32], old: Option<&Self>) -> io::Result<()> {
         let (mut index, mut record) = (empty_index(meta), vec![0; fields_bytes(meta, &TABLES) as usize]);
         file.set_len(Self::bytes(meta, ids.len() as u64))?;
-        for (rank, &id) in ids.iter().enumerate().rev() {
+        let nearby = &mut Nearby::default();
+        for (rank, &id) in ids.iter().enumerate() {
             let (entry, word, bit) = place(id);
-            index[entry][0] = rank as u32;
+            if index[entry] == Entry::default() {
+                index[entry][0] = rank as u32;
+            }
             index[entry][word] |= bit;
-            if old.is_some_and(|old| old.read(meta, TABLES[0], id, &mut [&mut record])) {
+            if let Some(old) = old
+                && let Some(offset) = old.offset(meta, TABLES[0], id, nearby)
+                && old.read(offset, &mut [&mut record], nearby).is_ok()
+            {
                 file.write_all_at(&record, Self::bytes(meta, rank as u64))?;
             }
         }
@@ -52,30 +58,29 @@ impl MirrorRows {
         let (mut index, mut tag) = (empty_index(meta), [0; TAG_BYTES]);
         self.0.read_exact_at(cast_slice_mut(&mut index), 0).ok()?;
         self.0.read_exact_at(&mut tag, index_bytes(meta)).ok()?;
-        let has_record = |&id: &u32| {
-            let (entry, word, bit) = place(id);
-            index[entry][word] & bit != 0
-        };
-        (tags.compute(&Units::whole(MIRRORS_FILE, cast_slice(&index))) == tag)
-            .then(|| (0..meta.vertices as u32).filter(has_record).collect())
+        let words = (0..).step_by(32).zip(index.iter().flat_map(|entry| &entry[1..])).filter(|it| *it.1 != 0);
+        let ids = words.flat_map(|(first, word): (u64, _)| {
+            (0..32).filter(move |bit| word >> bit & 1 == 1).map(move |bit| first as u32 + bit)
+        });
+        (tags.compute(&Units::whole(MIRRORS_FILE, cast_slice(&index))) == tag).then(|| ids.collect())
     }
 
     /// Where a vertex's row of a table begins, if there is room for it.
-    pub fn offset(&self, meta: &Meta, table: Table, id: u32) -> Option<u64> {
+    pub fn offset(&self, meta: &Meta, table: Table, id: u32, nearby: &mut Nearby) -> Option<u64> {
         let ((at, word, bit), mut entry) = (place(id), Entry::default());
         let before = &TABLES[..TABLES.iter().position(|&it| it == table)?];
-        self.0.read_exact_at(bytes_of_mut(&mut entry), (at * size_of::<Entry>()) as u64).ok()?;
+        nearby.read(&self.0, 0, (at * size_of::<Entry>()) as u64, bytes_of_mut(&mut entry)).ok()?;
         let earlier = entry[1..word].iter().copied().chain([entry[word] & (bit - 1)]).map(u32::count_ones);
         let rank = u64::from(entry[0]) + u64::from(earlier.sum::<u32>());
         (entry[word] & bit != 0).then(|| Self::bytes(meta, rank) + fields_bytes(meta, before))
     }
 
-    /// Fills the buffers in turn from there on, and returns whether it could. Nothing is checked.
-    pub fn read(&self, meta: &Meta, table: Table, id: u32, into: &mut [&mut [u8]]) -> bool {
+    /// Fills the buffers in turn from such an `offset` on. Nothing is checked.
+    pub fn read(&self, offset: u64, into: &mut [&mut [u8]], nearby: &mut Nearby) -> io::Result<()> {
         let fill = |at: u64, buffer: &mut &mut [u8]| {
-            self.0.read_exact_at(buffer, at).ok().map(|()| at + buffer.len() as u64)
+            nearby.read(&self.0, 1, at, buffer).map(|()| at + buffer.len() as u64)
         };
-        self.offset(meta, table, id).and_then(|start| into.iter_mut().try_fold(start, fill)).is_some()
+        into.iter_mut().try_fold(offset, fill).map(drop)
     }
 }
 

@@ -28,7 +28,7 @@ use crate::mirror_rows::{self, MIRRORS_FILE, MirrorRows};
 use crate::pairs::PAIRS_FILE;
 use crate::table::{Checksum, STACK_ROWS, Table, checksum};
 use crate::tags::{OpenFiles, TAG_BYTES, Tags, Units};
-use crate::{DIGESTS_FILE, Dataset, Digests, Direction, Meta, TileEdges};
+use crate::{DIGESTS_FILE, Dataset, Digests, Direction, Meta, Nearby, TileEdges};
 
 /// The files that every copy has whole.
 const HEADER_FILES: [&str; 2] = [MANIFEST_FILE, INDEX_FILE];
@@ -414,8 +414,8 @@ impl Origin for PartialCopy {
     fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>> {
         ensure!(copy.meta().fingerprint == self.dataset.meta().fingerprint, "it has another dataset");
         Part::check_batch(copy, parts)?;
-        let mut bytes = room_for(copy, parts);
-        parts.iter().try_for_each(|part| self.read(part, &mut bytes))?;
+        let (mut bytes, nearby) = (room_for(copy, parts), &mut Nearby::default());
+        parts.iter().try_for_each(|part| self.read(part, &mut bytes, nearby))?;
         Ok(bytes)
     }
 }
@@ -475,24 +475,24 @@ impl PartialCopy {
 
     /// Those of `parts` that are absent, damaged or forged. It reads all the others.
     pub fn missing(&self, parts: impl IntoIterator<Item = Part>) -> Vec<Part> {
-        let mut bytes = Vec::new();
+        let (mut bytes, nearby) = (Vec::new(), &mut Nearby::default());
         let is_missing = |part: &Part| {
             part.clone().in_pieces(&self.dataset).iter().any(|piece| {
                 bytes.clear();
-                self.read(piece, &mut bytes).is_err()
+                self.read(piece, &mut bytes, nearby).is_err()
             })
         };
         parts.into_iter().filter(is_missing).collect()
     }
 
-    fn read(&self, part: &Part, onto: &mut Vec<u8>) -> Result<()> {
+    fn read(&self, part: &Part, onto: &mut Vec<u8>, nearby: &mut Nearby) -> Result<()> {
         let start = onto.len();
-        let is_tagged = if let Some((packed, offset)) = self.packed_at(part) {
+        let is_tagged = if let Some((packed, offset)) = self.packed_at(part, nearby) {
             let end = start + part.bytes(&self.dataset) as usize;
-            onto.resize(end + TAG_BYTES, 0);
-            packed.0.read_exact_at(&mut onto[start..], offset)?;
-            let (tag, bytes) = (onto.split_off(end), &onto[start..]);
-            part.is_intact(&self.dataset, bytes) && tag == self.tags_of(part, bytes)
+            let mut tag = [0; TAG_BYTES];
+            onto.resize(end, 0);
+            packed.read(offset, &mut [&mut onto[start..], &mut tag], nearby)?;
+            part.is_intact(&self.dataset, &onto[start..]) && tag == *self.tags_of(part, &onto[start..])
         } else {
             let (name, numbers) = part.tagged(&self.dataset);
             !self.tags.are_absent(&name, numbers) && {
@@ -514,13 +514,13 @@ impl PartialCopy {
         part.with_units(&self.dataset, bytes, |it| self.tags.compute(it))
     }
 
-    /// Where a mirror's row belongs, unless its table has a checksum for it. A reader would then take that row.
-    fn packed_at(&self, part: &Part) -> Option<(&MirrorRows, u64)> {
-        let (meta, packed) = (self.dataset.meta(), self.dataset.mirror_rows.as_ref()?);
-        let (table, rows) = part.rows().filter(|(_, rows)| rows.len() == 1 && part.unit(meta) != *part)?;
-        let mut checksum = [0u32];
-        self.dataset.table_file(table).read_at(table.spans(meta, &rows)[1].start, &mut checksum).ok()?;
-        (checksum == [0]).then(|| Some((packed, packed.offset(meta, table, rows.start)?)))?
+    /// Where a part belongs, if it is a mirror's row that is packed.
+    fn packed_at(&self, part: &Part, nearby: &mut Nearby) -> Option<(&MirrorRows, u64)> {
+        let is_mirror =
+            |(_, rows): &(_, Range<u32>)| rows.len() == 1 && part.unit(self.dataset.meta()) != *part;
+        part.rows()
+            .filter(is_mirror)
+            .and_then(|(table, rows)| self.dataset.packed_at(table, rows.start, nearby))
     }
 
     /// Makes room to pack these vertices' rows too. It serves those who open the copy afterwards.
@@ -559,17 +559,24 @@ impl PartialCopy {
         {
             return self.fetch_in_pieces(part, origin);
         }
+        // Packed rows that follow each other are written together.
+        let (mut runs, nearby) = (Vec::<(u64, Vec<u8>)>::new(), &mut Nearby::default());
         Part::each_of(dataset, batch, &origin.parts(dataset, batch)?, |part, bytes| {
-            if let Some((_, offset)) = self.packed_at(part) {
+            if let Some((_, offset)) = self.packed_at(part, nearby) {
                 let field = [bytes, &self.tags_of(part, bytes)].concat();
-                let stored =
-                    self.for_writing(MIRRORS_FILE).and_then(|file| file.write_all_at(&field, offset));
-                return stored.with_context(|| Unwritable(dataset.folder().join(MIRRORS_FILE)));
+                match runs.last_mut().filter(|(start, run)| start + run.len() as u64 == offset) {
+                    Some((_, run)) => run.extend(field),
+                    None => runs.push((offset, field)),
+                }
+                return Ok(());
             }
             part.with_units(dataset, bytes, |it| self.tags.write(it))
                 .with_context(|| self.unwritable(part))?;
             self.store(part, bytes)
-        })
+        })?;
+        let store =
+            |(offset, run): &(u64, Vec<u8>)| self.for_writing(MIRRORS_FILE)?.write_all_at(run, *offset);
+        runs.iter().try_for_each(store).with_context(|| Unwritable(dataset.folder().join(MIRRORS_FILE)))
     }
 
     /// Pieces that are here and good stay, so that a bad origin cannot spoil what a node may be reading.
@@ -579,7 +586,7 @@ impl PartialCopy {
         let mut checksum = Checksum::at(tile.0);
         for piece in part.pieces(dataset) {
             let mut bytes = Vec::new();
-            if self.read(&piece, &mut bytes).is_err() {
+            if self.read(&piece, &mut bytes, &mut Nearby::default()).is_err() {
                 bytes = origin.parts(dataset, std::slice::from_ref(&piece))?;
                 ensure!(bytes.len() as u64 == piece.bytes(dataset), part.damaged());
                 self.store(&piece, &bytes)?;

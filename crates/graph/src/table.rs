@@ -15,7 +15,7 @@ use bytemuck::{Pod, cast_slice_mut};
 use serde::{Deserialize, Serialize};
 use stratum_base::Corrupt;
 
-use crate::Meta;
+use crate::{Meta, Nearby};
 
 /// Rows handled at once where the buffer is on the stack.
 pub(crate) const STACK_ROWS: usize = 256;
@@ -66,6 +66,16 @@ impl DataFile {
             return Err(self.corrupt(format_args!("it has been written to since it was checked")));
         }
         Ok(())
+    }
+
+    /// Whether a table has a checksum for the row at `offset` of its checksums. None is zero, and a file that is
+    /// [pinned](Self::pin) has them all.
+    pub fn has_checksum_at(&self, offset: u64, nearby: &mut Nearby) -> io::Result<bool> {
+        if self.pinned.get().is_some() {
+            return Ok(true);
+        }
+        let mut checksum = [0; 4];
+        nearby.read(&self.file, 0, offset, &mut checksum).map(|()| checksum != [0; 4])
     }
 
     /// Makes every later read fail if the file has been written to by then.

@@ -11,7 +11,7 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, Partition, TileId, progress};
-use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
+use stratum_graph::{Dataset, Direction, Nearby, TileEdges, Vertex};
 use stratum_model::rows::{Rows, Stored};
 use stratum_plan::{ListedMirrors, MirrorWidths, Plan, STACK_BYTES};
 
@@ -98,10 +98,10 @@ impl Part {
         for (block, vertices) in owned.chunks_mut(part.tile_rows).enumerate() {
             part.dataset.read_vertices(part.ids(block), &mut vertices[..part.ids(block).len()])?;
         }
-        part.read_mirrors(mirrors, Dataset::read_vertices)?;
+        part.read_mirrors(mirrors, Dataset::read_mirrors_vertices)?;
         let mut rows = [held.features, held.labels].map(|width| vec![0.0; part.mirrors.len() * width]);
-        part.read_mirrors(&mut rows[0], Dataset::read_features)?;
-        part.read_mirrors(&mut rows[1], Dataset::read_labels)?;
+        part.read_mirrors(&mut rows[0], Dataset::read_mirrors_features)?;
+        part.read_mirrors(&mut rows[1], Dataset::read_mirrors_labels)?;
         (part.vertices, [part.mirror_features, part.mirror_labels]) = (vertices, rows);
         for (&direction, flow) in directions.iter().zip([counts.forward, counts.backward]) {
             part.routes.push(Routes::build(&part, &sites, direction, &flow, threads)?);
@@ -161,12 +161,13 @@ impl Part {
     fn read_mirrors<T>(
         &self,
         mut into: &mut [T],
-        read: fn(&Dataset, Range<u32>, &mut [T]) -> Result<()>,
+        read: impl Fn(&Dataset, Range<u32>, &mut [T], Option<&mut Nearby>) -> Result<()>,
     ) -> Result<()> {
         let width = (into.len() / self.mirrors.len().max(1)).max(1);
-        let runs = self.mirrors.chunk_by(|&id, &next| id + 1 == next);
-        runs.map_while(|ids| Some((ids, into.split_off_mut(..ids.len() * width)?)))
-            .try_for_each(|(ids, rows)| read(&self.dataset, ids[0]..ids[0] + ids.len() as u32, rows))
+        let (runs, mut nearby) = (self.mirrors.chunk_by(|&id, &next| id + 1 == next), Nearby::default());
+        runs.map_while(|ids| Some((ids, into.split_off_mut(..ids.len() * width)?))).try_for_each(
+            |(ids, rows)| read(&self.dataset, ids[0]..ids[0] + ids.len() as u32, rows, Some(&mut nearby)),
+        )
     }
 
     /// Fails if a bit of the graph has flipped since it was loaded.

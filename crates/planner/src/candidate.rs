@@ -25,12 +25,15 @@ const MANY_LINKS: f64 = 1.02;
 /// The same for spilling, since a disk is probed with a short write.
 const SPILLING: f64 = 1.03;
 
+/// Fetching and loading mirrors counts against a plan beyond this, spread over the job's batches.
+const UNNOTICED_SECONDS: f64 = 15.0;
+
 /// A plan under consideration, which may not fit.
 #[derive(Clone)]
 pub(crate) struct Candidate<'a> {
     pub layout: Layout<'a>,
     pub cut: Cut,
-    /// Its seconds a batch, raised for the aims that it misses. Infinite if it does not fit.
+    /// Its seconds a batch, raised for the aims that it misses and for a slow start. Infinite if it does not fit.
     pub score: f64,
 }
 
@@ -57,7 +60,10 @@ impl<'a> Candidate<'a> {
         ];
         let penalty: f64 =
             penalties.iter().filter(|(applies, _)| *applies).map(|(_, factor)| factor).product();
-        Self { score: unscored.cut.time.seconds * penalty, ..unscored }
+        let training = &layout.job.training;
+        let batches = training.epochs.max(1) as f64 * training.batches_per_epoch as f64;
+        let starting = (layout.split.mirror_seconds() - UNNOTICED_SECONDS).max(0.0) / batches;
+        Self { score: unscored.cut.time.seconds * penalty + starting, ..unscored }
     }
 
     /// A plan that is already made, on `resources` in place of the search's.

@@ -29,6 +29,9 @@ pub trait Graph: Sync {
     /// Whether the planner may read edges itself, as it must to list mirrors.
     fn has_edges(&self) -> bool;
 
+    /// Hears which tiles the named machines will probably get, with seconds of planning still to come.
+    fn expect(&self, _tiles: Vec<(&str, Vec<TileId>)>) {}
+
     /// The count of all tiles.
     fn count(&self, split: &Partitioning) -> Result<Counted>;
 }

@@ -98,8 +98,6 @@ impl Listing {
         progress::bounded(|| {
             self.mirrors.iter().flatten().for_each(|it| all[it.site as usize].push(it.vertex))
         });
-        // Mirrors that tiles left behind came last.
-        all.par_iter_mut().for_each(|ids| ids.sort());
         ListedMirrors(all)
     }
 
@@ -168,31 +166,22 @@ impl<'a, const W: usize> Rounds<'a, W> {
                     break;
                 }
                 tolls.adjust(&traffic, &wanted, 1.0 / f64::from(period));
-                // Tolls have the first try, where there is time for that.
-                if rounds - round <= MOVES {
-                    self.even_out(survey, &mut tolls, &traffic, &wanted);
-                }
             }
-            self.choose_anew(&tolls, round, period)?;
+            let before = self.listing.owners.clone();
+            // Tolls have the first try, where there is time for that.
+            if round > 0
+                && rounds - round <= MOVES
+                && self.bounds.is_none()
+                && let Some(loads) = tolls.loads(&traffic, &wanted, survey.tiles.tiles_a_group)
+            {
+                self.listing.owners = loads.next_owners(&survey.tiles, &before);
+                tolls.note_owners(&self.listing.owners);
+            }
+            self.choose_anew(&tolls, round, period, &before)?;
             wanted = self.listing.trim(&tolls.room());
             self.hold();
         }
         Ok(())
-    }
-
-    /// Has busy partitions give up tiles. A vertex that moves keeps a mirror among its old neighbours.
-    fn even_out(&mut self, survey: &Survey, tolls: &mut Tolls, traffic: &Traffic, wanted: &[u64]) {
-        let loads = tolls.loads(traffic, wanted, survey.tiles.tiles_a_group);
-        let Some(loads) = loads.filter(|_| self.bounds.is_none()) else { return };
-        let Listing { mirrors, owners } = &mut self.listing;
-        let mut moved = survey.tiles.by_group(owners);
-        loads.even_out(&mut moved);
-        let before = std::mem::replace(owners, survey.tiles.by_tile(&moved));
-        for (tile, &Partition(site)) in before.iter().enumerate().filter(|&(tile, it)| *it != owners[tile]) {
-            let vertices = self.dataset.meta().tile_range(TileId(tile as u32));
-            mirrors[tile].extend(vertices.map(|vertex| Mirror { vertex, site, gain: f32::MAX }));
-        }
-        tolls.note_owners(owners);
     }
 
     /// Starts with the hubs everywhere. Otherwise their owners would send to all vertices, and attract all mirrors.
@@ -229,12 +218,14 @@ impl<'a, const W: usize> Rounds<'a, W> {
         Ok(traffic)
     }
 
-    /// Lets the vertices of one tile in every `period` choose their mirrors.
-    fn choose_anew(&mut self, tolls: &Tolls, round: u32, period: u32) -> Result<()> {
+    /// Lets the vertices of one tile in every `period` choose their mirrors, and those whose owner was another `before`.
+    fn choose_anew(&mut self, tolls: &Tolls, round: u32, period: u32, before: &[Partition]) -> Result<()> {
         let Listing { mirrors, owners } = &mut self.listing;
         let tiles = mirrors.par_iter_mut().enumerate().with_max_len(TILES_A_TASK);
-        let has_turn =
-            |tile: usize| (Rng::with_seed(tile as u64).u32(..period) + round).is_multiple_of(period);
+        let has_turn = |tile: usize| {
+            owners[tile] != before[tile]
+                || (Rng::with_seed(tile as u64).u32(..period) + round).is_multiple_of(period)
+        };
         let start =
             || (FarLists::default(), Chooser::new(&self.holders, &self.sums, self.bounds.as_ref(), tolls));
         tiles.filter(|(tile, _)| has_turn(*tile)).try_for_each_init(

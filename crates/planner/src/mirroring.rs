@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use stratum_base::warn;
+use stratum_base::{TileId, warn};
 use stratum_plan::{Counts, Flow, Stash};
 
 use crate::candidate::Candidate;
@@ -37,19 +37,19 @@ fn most_listed(plan: &Candidate) -> u64 {
 }
 
 /// From so many edges on, a pass over them takes seconds.
-const MANY_EDGES: u64 = 1 << 27;
+pub(crate) const MANY_EDGES: u64 = 1 << 27;
+
+/// A smaller graph is fetched in a moment.
+const FORETOLD_EDGES: u64 = 1 << 24;
 
 /// A total's bits over a packed partial sum's, as measured. A mirror costs at least that, however slow the links.
-fn least_price(plan: &Candidate) -> f64 {
+pub(crate) fn least_price(plan: &Candidate) -> f64 {
     if plan.layout.delta_coding.is_on { 1.2 } else { 1.6 }
 }
 
 /// About one in so many remote edges is delegated, and one in so many mirrors is its vertex's first.
 const EDGES_PER_DELEGATED: u64 = 4;
 const MIRRORS_PER_VERTEX: f64 = 1.3;
-
-/// Among fewer tiles, moving one would make partitions more uneven than it found them.
-const LEAST_TILES_TO_MOVE: u64 = 16;
 
 /// The list is tried with these shares of the room, until it fits.
 pub(crate) const RETREATS: [f64; 3] = [1.0, 0.9, 0.7];
@@ -128,9 +128,7 @@ impl<'a> Search<'a> {
             room,
             most_listed: most_listed(winner) / u64::from(split.partitions()),
             shares: split.sizes.shares(),
-            may_move_tiles: winner.is_paced_by_links()
-                && self.job.plan.random_tiles.is_none()
-                && split.mean.tiles >= LEAST_TILES_TO_MOVE,
+            may_move_tiles: self.may_move_tiles(winner),
         };
         if Listing::search_bytes(&self.graph.meta, split.counts.len(), &split.sizes.racks)
             > Some(crate::pool::memory_bytes() / 2)
@@ -140,6 +138,7 @@ impl<'a> Search<'a> {
             );
             return Ok(None);
         }
+        self.foretell_tiles(survey, winner);
         let listing = Listing::search(survey, &split.owners, &split.sizes.racks, &terms)?;
         let (counted, mut best) = (Memo::default(), None);
         // A plan that gives up most of the mirrors is not worth counting.
@@ -162,6 +161,22 @@ impl<'a> Search<'a> {
             }
         }
         Ok(best)
+    }
+
+    /// Lets machines fetch while mirrors are chosen, which moves few tiles. Those that share a partition would each ask the source.
+    fn foretell_tiles(&self, survey: &Survey, Candidate { layout, .. }: &Candidate) {
+        let mut tiles = vec![Vec::new(); self.resources.machines.len()];
+        let rows = Vec::from_iter(layout.placement.machine_of.chunks(layout.stages as usize));
+        for (tile, row) in (0..).map(TileId).zip(layout.split.owners.iter().map(|owner| rows[owner.index()]))
+        {
+            tiles[row[0] as usize].extend(row.iter().all(|it| *it == row[0]).then_some(tile));
+        }
+        let each =
+            self.resources.machines.iter().map(|it| &*it.name).zip(tiles).filter(|it| !it.1.is_empty());
+        survey
+            .graph
+            .filter(|_| self.graph.meta.edges >= FORETOLD_EDGES)
+            .inspect(|it| it.expect(each.collect()));
     }
 
     /// The fastest plans on the `winner`'s grid if it had no mirrors, one for each coding. Mirrors compete for memory

@@ -77,7 +77,7 @@ impl<'a> Search<'a> {
             winner = winner.into_iter().chain(exact).filter(Candidate::fits).min_by(Candidate::compare);
         }
         let first = winner.map_or_else(|| self.last_resort(&fitted[0]), Ok)?;
-        let first = if is_listed { first } else { self.with_listed_mirrors(first)? };
+        let first = self.evened(if is_listed { first } else { self.with_listed_mirrors(first)? })?;
         fitted.retain(|other| other.grid() != first.grid());
         Ok([first].into_iter().chain(fitted).collect())
     }

@@ -28,6 +28,10 @@ const TOLERATED: Load = [0.01, 0.1, 0.1];
 /// An estimate that no count will confirm is made this much larger.
 const UNCOUNTED_SLACK: f64 = 1.05;
 
+/// What a start takes for each of a machine's mirrors, and for each of the graph's hubs, which every machine ranks.
+const MIRROR_SECONDS: f64 = 20e-6;
+const HUB_SECONDS: f64 = 1e-6;
+
 /// How much trouble is taken to know a split. Without data, all are rough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Care {
@@ -61,6 +65,12 @@ pub(crate) struct Split {
 impl Split {
     pub fn partitions(&self) -> u32 {
         self.sizes.partitions()
+    }
+
+    /// About how long the fullest partition's machine takes to fetch and load its mirrors.
+    pub fn mirror_seconds(&self) -> f64 {
+        let most = self.counts.iter().map(|it| it.mirrors).max().unwrap_or(0);
+        MIRROR_SECONDS * most as f64 + HUB_SECONDS * self.hubs as f64
     }
 
     /// How many mirrors are listed, or would be.

@@ -10,14 +10,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow};
 use stratum_base::timeouts::{HEARTBEAT, LATE};
 use stratum_base::{TileId, lock, warn};
-use stratum_graph::Dataset;
+use stratum_graph::{Dataset, Direction};
 use stratum_job::Job;
 use stratum_planner::{Counted, Graph, Partitioning};
-use stratum_protocol::Machine;
+use stratum_protocol::{AssignmentId, Machine};
 use stratum_supply::Need;
 
 use crate::session::{Offer, Session};
-use stratum_cluster::net::{Client, CountTask, Query};
+use stratum_cluster::net::{Client, CountTask, Prefetch, Query};
 use stratum_cluster::process::background;
 
 /// A run's dataset, with the machines that may count for it.
@@ -67,6 +67,26 @@ impl Graph for ClusterGraph {
 
     fn has_edges(&self) -> bool {
         self.has_edges
+    }
+
+    /// Only a run's first plan is fetched so. Whatever fails here is fetched once the plan has been issued.
+    fn expect(&self, tiles: Vec<(&str, Vec<TileId>)>) {
+        let (directory, meta) = (lock(&self.offer).directory.clone(), self.meta());
+        for (name, tiles) in tiles.into_iter().filter(|_| directory.assignment == AssignmentId::default()) {
+            let Some(address) = directory.roster.contacts().get(&name.into()).map(|it| it.address) else {
+                continue;
+            };
+            let edges = tiles.iter().map(|&tile| self.tile_edge_count(tile, Direction::In)).sum();
+            let bytes = meta.copy_bytes(tiles.len() as u64, edges, 0);
+            let task = Prefetch {
+                location: self.location.clone(),
+                fingerprint: meta.fingerprint.clone(),
+                tiles,
+                bytes,
+            };
+            let client = self.client.to(&name.into());
+            background("prefetch", move || client.bytes(address, &Query::Prefetch(task)).is_ok());
+        }
     }
 
     fn count(&self, split: &Partitioning) -> Result<Counted> {

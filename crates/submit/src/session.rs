@@ -485,6 +485,7 @@ impl<'a> Session<'a> {
         self.cluster.clone_from(&assignment.etcd);
         self.losses.leave.clone_from(&assignment.standing().spec.leave);
         let offer = &mut *lock(&self.offer);
+        offer.directory.is_heavy = assignment.is_heavy();
         (offer.assignment, offer.directory.assignment) = (Some(Arc::new(assignment)), id);
         offer.assignment_text = Arc::default();
         offer.directory.etcd.clear();

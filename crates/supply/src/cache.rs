@@ -20,6 +20,9 @@ use crate::{Request, Shares, Sources, Unavailable};
 /// Edges are streamed in runs of tiles of about this size.
 const RUN_BYTES: u64 = 4 << 20;
 
+/// Tiles are prefetched so many at a time.
+const PREFETCHED_TILES: usize = 256;
+
 /// A machine's cache of the dataset. All its threads share one.
 #[derive(Debug)]
 pub struct TileCache {
@@ -117,6 +120,18 @@ impl TileCache {
         self.fetch_with_mirrors(sources, shares, tiles, listed).map(drop)
     }
 
+    /// Takes `tiles` from the source, a few at a time, while it is to `go_on`.
+    pub fn prefetch(&self, sources: Sources, tiles: &[TileId], go_on: impl Fn() -> bool) -> Result<()> {
+        let fetcher = Fetcher::new(sources);
+        tiles.chunks(PREFETCHED_TILES).take_while(|_| go_on()).try_for_each(|tiles| {
+            let copy = self.open(&fetcher)?;
+            let meta = copy.dataset().meta();
+            anyhow::ensure!(tiles.iter().all(|it| it.0 < meta.tiles()), "the dataset has no such tiles");
+            let parts = tiles.iter().flat_map(|&tile| Part::tile(meta, tile)).collect();
+            self.fetch(&copy, &fetcher, None, &[(&self.machine, parts)])
+        })
+    }
+
     /// Makes sure of `tiles` that are moving to this machine's nodes. They stay until the next call, or the next [`Self::fill`].
     pub fn hold_more(&self, sources: Sources, shares: &Shares, tiles: Vec<TileId>) -> Result<()> {
         let _filled = lock(&self.filled);
@@ -139,7 +154,8 @@ impl TileCache {
         self.fetch_tiles(&copy, &fetcher, shares, tiles)?;
         let ranking = Part::ranking(meta, shares.hubs).collect();
         self.fetch(&copy, &fetcher, None, &[(&shares.holders[0][0], ranking)])?;
-        let mirrors = [&copy.hubs_next_to(tiles, shares.hub_degree)?, listed].concat();
+        let hubs = if shares.hubs > 0 { copy.hubs_next_to(tiles, shares.hub_degree)? } else { Vec::new() };
+        let mirrors = [&hubs, listed].concat();
         copy.add_mirrors(&mirrors)?;
         let copy = self.reopen(&fetcher)?;
         self.fetch_all(

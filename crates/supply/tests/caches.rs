@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use stratum_base::{Partition, TileId};
 use stratum_graph::partial::Part;
 use stratum_graph::testing::{self, InMemoryGraph};
-use stratum_graph::{Dataset, Direction, Labels, TileEdges};
+use stratum_graph::{Dataset, Direction, Labels, Nearby, TileEdges};
 use stratum_supply::{Network, Request, Shares, Source, Sources, TileCache, check_genuine};
 use tempfile::TempDir;
 
@@ -232,6 +232,21 @@ fn a_lost_seeders_tiles_leave_the_source_once_for_all_who_mirror_their_rows() {
 }
 
 #[test]
+fn prefetched_tiles_are_not_asked_for_again_and_a_wrong_guess_does_no_harm() {
+    let site = Site::new(2, 1);
+    let tiles = Vec::from_iter((0..site.dataset.meta().tiles()).map(TileId));
+    let prefetch = |name, tiles: &[TileId], go_on| {
+        site.caches[name].prefetch(Machine(&site, name).sources(), tiles, || go_on)
+    };
+    prefetch("m0", &tiles, false).unwrap();
+    assert_eq!(site.submitted_bytes.load(Ordering::Relaxed), 0);
+    prefetch("m0", &[TileId(u32::MAX)], true).unwrap_err();
+    ["m0", "m1"].into_iter().for_each(|name| prefetch(name, &tiles, true).unwrap());
+    let early_bytes = site.submitted_bytes.swap(0, Ordering::Relaxed);
+    assert!(site.fill_all() < early_bytes / 100);
+}
+
+#[test]
 fn a_source_that_is_mended_with_new_files_is_served() {
     let mut site = Site::new(1, 1);
     let (file, draft) = (site.dataset.folder().join("features.bin"), site.folder.path().join("draft"));
@@ -276,13 +291,20 @@ fn scattered_mirrors_take_little_more_disk_than_their_rows_and_are_repaired() {
     site.fill_all();
     let more_bytes = site.caches["m0"].disk_bytes() - before_bytes;
     assert!(more_bytes < mirrors.len() as u64 * 64 * 4 * 3 / 2, "{more_bytes}");
+    let rows_in_blocks = || {
+        let (copy, mut nearby, mut row) = (Dataset::open(&folder).unwrap(), Nearby::default(), [0.0; 64]);
+        let read = |id| copy.read_mirrors_features(id..id + 1, &mut row, Some(&mut nearby)).map(|()| row);
+        Result::<Vec<_>>::from_iter(mirrors.clone().map(read)).ok()
+    };
 
     // The first is in the index, and the second in a row.
     for offset in [35 * 64, 100_000] {
         let file = fs::File::options().write(true).open(folder.join("mirrors.bin")).unwrap();
         file.write_all_at(&[1; 400], offset).unwrap();
         assert_eq!(rows(&Dataset::open(&folder).unwrap()), None);
+        assert_eq!(rows_in_blocks(), None);
         site.fill_all();
+        assert_eq!(rows_in_blocks(), rows(&site.dataset));
         assert_eq!(rows(&Dataset::open(&folder).unwrap()), rows(&site.dataset));
     }
 }

@@ -111,6 +111,9 @@ pub struct Directory {
     /// The network that the job names.
     #[serde(default)]
     pub interface: Option<stratum_job::Network>,
+    /// Set by a submitter that would take seconds to send the assignment to every machine.
+    #[serde(default)]
+    pub is_heavy: bool,
 }
 
 /// A running process.

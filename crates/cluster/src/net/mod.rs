@@ -21,7 +21,8 @@ pub use self::messages::*;
 pub use self::port_watch::PortWatch;
 pub use self::ports::{Interface, Reserved};
 pub use self::query::{
-    Ahead, Answer, Client, CountTask, Offered, Query, SearchTask, ShardFile, bytes_answer, json_answer,
+    Ahead, Answer, Client, CountTask, Offered, Prefetch, Query, SearchTask, ShardFile, bytes_answer,
+    json_answer,
 };
 pub use self::roster::{Contact, Roster};
 pub use self::sender::Sender;

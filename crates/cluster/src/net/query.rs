@@ -76,6 +76,8 @@ pub enum Query {
     Offered(usize),
     /// A searcher's reply to such a request.
     Search(SearchTask),
+    /// Nothing, once a machine that has no job yet has fetched some tiles, or has got one.
+    Prefetch(Prefetch),
     /// Nothing, once the machine has fetched what its next plan gives it.
     FetchAhead(Ahead),
     /// A node's predictions. Nodes that compute none answer with no bytes.
@@ -136,6 +138,19 @@ pub struct Ahead {
     pub hub_degree: u64,
     /// How many vertices are above that.
     pub hubs: u64,
+}
+
+/// The tiles that a plan which is still being made will probably give to one machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prefetch {
+    /// The job's `dataset`.
+    pub location: String,
+    /// The dataset's fingerprint.
+    pub fingerprint: String,
+    /// In order.
+    pub tiles: Vec<stratum_base::TileId>,
+    /// About the disk that they take.
+    pub bytes: u64,
 }
 
 /// One machine's share of counting a plan's edges.

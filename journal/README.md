@@ -81,6 +81,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [planning-from-a-summary](planning-from-a-summary.md): dataset format 2, and machines that check their own parts and count a plan's edges.
 - [large-run](large-run.md): making and training a graph of over 2^32 edges, with its hashes and where the time went.
 - [racks](racks.md): relays that add up a rack's partial sums, mirrors for racks, and measuring uplinks.
+- [plans-for-large-graphs](plans-for-large-graphs.md): three rounds of the search for mirrors, moving the heaviest tiles, and fetching while the plan is made.
 - [mirrors-at-any-size](mirrors-at-any-size.md): a search among all vertices, tolls that even partitions out, and the time of planning.
 - [fewer-bytes](fewer-bytes.md): sending fewer bytes between machines.
 - [delta-coding](delta-coding.md): a partial sum as its difference from the layer before.

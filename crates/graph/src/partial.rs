@@ -479,13 +479,20 @@ impl PartialCopy {
         let is_missing = |part: &Part| {
             part.clone().in_pieces(&self.dataset).iter().any(|piece| {
                 bytes.clear();
-                self.read(piece, &mut bytes, nearby).is_err()
+                !self.read_if_tagged(piece, &mut bytes, nearby).unwrap_or(false)
             })
         };
         parts.into_iter().filter(is_missing).collect()
     }
 
     fn read(&self, part: &Part, onto: &mut Vec<u8>, nearby: &mut Nearby) -> Result<()> {
+        let forged = || Corrupt(format!("{:?} of {} was not fetched by this run", part.0, part.file_name()));
+        ensure!(self.read_if_tagged(part, onto, nearby)?, forged());
+        Ok(())
+    }
+
+    /// Returns whether it was. An error for each absent row would take longer than fetching it.
+    fn read_if_tagged(&self, part: &Part, onto: &mut Vec<u8>, nearby: &mut Nearby) -> Result<bool> {
         let start = onto.len();
         let is_tagged = if let Some((packed, offset)) = self.packed_at(part, nearby) {
             let end = start + part.bytes(&self.dataset) as usize;
@@ -500,14 +507,13 @@ impl PartialCopy {
                 part.with_units(&self.dataset, &onto[start..], |it| self.tags.matches(it))
             }
         };
-        let forged = || Corrupt(format!("{:?} of {} was not fetched by this run", part.0, part.file_name()));
-        ensure!(is_tagged, forged());
-        if self.is_audited
+        if is_tagged
+            && self.is_audited
             && let Some(digests) = self.digests()
         {
             digests.check_part(&self.dataset, part, &onto[start..])?;
         }
-        Ok(())
+        Ok(is_tagged)
     }
 
     fn tags_of(&self, part: &Part, bytes: &[u8]) -> Vec<u8> {

@@ -11,7 +11,7 @@ import pytest
 
 import graphs
 from faults import Underway, await_status, status
-from harness import grid, kill_with_descendants, wait_until
+from harness import grid, held_port, kill_with_descendants, wait_until
 from sites import MANUAL, Site
 from test_hindered_nodes import drop_calls_to, needs_nftables
 from test_passes import end, job_by_hand, join
@@ -284,3 +284,34 @@ def test_no_new_etcd_is_founded_beside_machines_that_joined_beyond_the_cut(lab):
         "an outcome", lambda: train.poll() is not None or site.run.latest_epoch() > saved + 10
     )
     assert train.poll() == 2
+
+
+#: Runs etcd so that it ends two seconds after it is killed, as on a host that is busy ending nodes.
+#: The next member waits for that. Each has a folder of its own, which the agent does not clear.
+SLOW_TO_END = """#!/bin/sh
+flock ending sh -c '{etcd} "$@" --data-dir=data-$0 &
+    tail --pid=$0 -s0.05 -f /dev/null; sleep 2; kill -9 $!' $$ "$@"
+"""
+
+
+def test_a_resumed_run_takes_no_coordinator_from_the_etcd_before(lab):
+    slow = lab.fresh("etcd")
+    slow.write_text(SLOW_TO_END.format(etcd=lab.binary.with_name("stratum-etcd")))
+    slow.chmod(0o700)
+    lab.environment["STRATUM_ETCD"] = str(slow)
+
+    def members() -> set:
+        return set(lab.folder.glob("[abc]/*/etcd/data-*"))
+
+    with held_port() as address:
+        site = Site(lab, listen=address)
+        site.underway.interrupt()
+        old, before = members(), len(site.run.events())
+        resumed = Underway(lab, site.underway.job)
+        resumed.wait_for(
+            "a coordinator",
+            lambda: any(it.get("role") == "coordinator" for it in site.run.events()[before:]),
+        )
+        assert len(members() - old) >= 2, "the new etcd cannot have elected it"
+        resumed.save_more()
+    assert site.run.events("stalled") == []

@@ -460,7 +460,7 @@ Those that are still open are also in the [known issues](../../docs/known-issues
 - [Python dropped the warnings of a command that it stopped](python-drops-last-warnings.md)
 - [Python lost an interrupt, a run and its binary](pythons-surroundings.md)
 - [Python took failures for success where SIGCHLD was ignored](ignored-sigchld.md)
-- [Resuming a stopped run of 1,000 nodes told of a lost coordinator (open)](false-stall-on-resuming.md)
+- [Resuming a stopped run of 1,000 nodes told of a lost coordinator](false-stall-on-resuming.md)
 - [Readers failed as a healthy run removed their epoch](epoch-removed-under-reader.md)
 - [Resuming under Slurm erased the last good copy of a shard](mirror-loses-good-shards.md)
 - [Rot in a backup or in `kept/` was never mended](rot-in-backup-or-kept-stays.md)

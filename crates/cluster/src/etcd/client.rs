@@ -163,6 +163,11 @@ impl Etcd {
         self.target.knock.is_some()
     }
 
+    /// Which bundled etcd it is meant for.
+    pub(super) fn cluster(&self) -> AssignmentId {
+        self.target.cluster
+    }
+
     /// Calls a method of the v3 API, such as `lease/grant`.
     pub fn call(&mut self, method: &str, request: &Value) -> Result<Value> {
         // Tokens expire, and an etcd that has lost its data asks for none. A request that is denied has done nothing.

@@ -26,6 +26,8 @@ const MACHINES_PER_HEARTBEAT: usize = 8;
 
 struct Lease<'a> {
     shared: &'a Shared,
+    /// Its id in the etcd of the present turn.
+    id: i64,
     /// What etcd has under the lease, and in which cluster.
     registered: Option<(AssignmentId, Registration)>,
     survey_at: Instant,
@@ -68,6 +70,7 @@ pub(super) fn keep(shared: &Shared, wake: impl Fn()) {
     let (tenure, began) = (Tenure::default(), Instant::now());
     let mut lease = Lease {
         shared,
+        id: 0,
         registered,
         survey_at,
         leader_at,
@@ -99,6 +102,10 @@ impl Lease<'_> {
         let (me, state) = (&self.shared.me, &self.shared.state);
         let wanted = {
             let state = lock(state);
+            if state.cluster.id != etcd.cluster() {
+                return Ok(false);
+            }
+            self.id = state.lease;
             let member = (state.has_sound_disk && !state.is_leaving).then_some(self.shared.addresses);
             let (assignment, is_unled) = (state.assignment, state.is_unled);
             (
@@ -113,14 +120,14 @@ impl Lease<'_> {
                 },
             )
         };
-        let revision = etcd.renew(self.shared.lease)?;
+        let revision = etcd.renew(self.id)?;
         if revision.is_none() {
             self.registered = None;
             if etcd.is_bundled() {
                 // In a later etcd this host would be given a vote, and would lose it with its data at the next assignment.
                 etcd.members()?;
             }
-            etcd.grant(self.shared.lease, SILENCE)?;
+            etcd.grant(self.id, SILENCE)?;
         }
         if self.registered.as_ref() != Some(&wanted) {
             if !self.register(etcd, &wanted.1)? {
@@ -132,7 +139,12 @@ impl Lease<'_> {
         if self.leader_at.is_none() || self.leader_at != revision {
             let leader;
             (leader, self.leads) = self.elect(etcd)?;
-            (self.leader_at, lock(state).leader) = (revision.clone().filter(|_| leader.is_some()), leader);
+            let mut state = lock(state);
+            // The owner may have turned to another etcd meanwhile, in which this election counts for nothing.
+            if state.cluster.id != wanted.0 {
+                return Ok(false);
+            }
+            (self.leader_at, state.leader) = (revision.clone().filter(|_| leader.is_some()), leader);
         }
         lock(state).renewals += 1;
         self.steady.renew(Instant::now());
@@ -150,7 +162,7 @@ impl Lease<'_> {
         let (me, key) = (&self.shared.me, format!("{MEMBERS_PREFIX}{}", self.shared.me.name));
         let holder = read::<Registration>(etcd, &key)?.map(|holder| holder.contact);
         let Some(successor) = holder.filter(|holder| holder.started > me.contact.started) else {
-            etcd.put_if(&[], &[(&key, text(registration))], self.shared.lease)?;
+            etcd.put_if(&[], &[(&key, text(registration))], self.id)?;
             lock(&self.shared.state).has_lost_its_name = false;
             return Ok(true);
         };
@@ -210,7 +222,7 @@ impl Lease<'_> {
         }
         let candidate = Leader { machine: me.name.clone(), coordinator, has_restarted: leader.is_some() };
         let guard = Guard::Is(LEADER_KEY, leader.as_ref().map(text));
-        let has_won = etcd.put_if(&[guard], &[(LEADER_KEY, text(&candidate))], self.shared.lease)?;
+        let has_won = etcd.put_if(&[guard], &[(LEADER_KEY, text(&candidate))], self.id)?;
         Ok((has_won.then_some(candidate), has_won))
     }
 

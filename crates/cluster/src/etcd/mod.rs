@@ -97,6 +97,9 @@ pub struct State {
     assignment: AssignmentId,
     site: Option<EtcdSpec>,
     cluster: Cluster,
+    /// The lease in that cluster. It is chosen here, so that a grant whose answer was lost is found again. Each cluster
+    /// gets another, since the last one's members answer at the same addresses until their hosts have ended them.
+    lease: i64,
     is_closed: bool,
     /// Where it would run the coordinator, if it stands for election.
     pub coordinator: Option<SocketAddr>,
@@ -198,8 +201,6 @@ struct Shared {
     me: Identity,
     addresses: MemberAddresses,
     folder_id: u64,
-    /// It is chosen here, so that a grant whose answer was lost is found again.
-    lease: i64,
     state: Mutex<State>,
 }
 
@@ -241,14 +242,9 @@ impl Participant {
         let ports = member::reserve_ports(&me.dir, interface)?;
         let addresses = MemberAddresses { peer: ports[0].address, client: ports[1].address };
         let (cluster, members) = member::remembered(&me.dir);
-        let state = Mutex::new(State { cluster, members, has_sound_disk: true, ..State::default() });
-        let shared = Arc::new(Shared {
-            folder_id: member::folder_id(&me.dir),
-            lease: fastrand::i64(1..),
-            me,
-            addresses,
-            state,
-        });
+        let lease = fastrand::i64(1..);
+        let state = Mutex::new(State { cluster, lease, members, has_sound_disk: true, ..State::default() });
+        let shared = Arc::new(Shared { folder_id: member::folder_id(&me.dir), me, addresses, state });
         let (for_lease, for_member) = (shared.clone(), shared.clone());
         let threads = vec![
             background("lease", move || lease::keep(&for_lease, wake)),
@@ -273,6 +269,7 @@ impl Participant {
             (state.members, state.member_runs) = (cluster.founders.iter().map(founder).collect(), None);
             (state.cluster, state.hints, state.leader, state.registrations) =
                 (cluster, Vec::new(), None, [].into());
+            state.lease = fastrand::i64(1..);
             state.heard_of.clear();
         }
         self.threads.iter().for_each(|thread| thread.thread().unpark());
@@ -282,7 +279,8 @@ impl Participant {
     pub fn withdraw(&self) -> Result<()> {
         self.state().coordinator = None;
         let Some(mut etcd) = self.target().map(Etcd::new).transpose()? else { return Ok(()) };
-        etcd.call("lease/revoke", &serde_json::json!({ "ID": self.shared.lease.to_string() })).map(drop)
+        let lease = self.state().lease;
+        etcd.call("lease/revoke", &serde_json::json!({ "ID": lease.to_string() })).map(drop)
     }
 
     /// What its threads have found.

@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 
 import psutil
 import pytest
@@ -12,7 +13,8 @@ import pytest
 import graphs
 from audit.machines import send
 from faults import ENDLESS, Underway, status
-from harness import grid, wait_until
+from harness import grid, kill_with_descendants, wait_until
+from hosts import ETHERNET, Hosts
 from sites import MANUAL, Site
 from test_passes import end, job_by_hand, join
 
@@ -100,3 +102,24 @@ def test_a_detached_run_shrinks(lab):
     wait_until("the stall", lambda: status(lab, site.run)["state"] == "stalled", 30)
     goal = status(lab, site.run)["epoch"] + 5
     wait_until("epochs on two machines", lambda: status(lab, site.run)["epoch"] >= goal, 25)
+
+
+def test_a_machine_that_only_train_does_not_hear_stalls_nothing_until_it_is_lost(isolated):
+    lab, hosts = isolated, Hosts(isolated, 4, ETHERNET)
+    tables = grid(3, 1, machines=3, launcher="manual", listen="c1:9000")
+    job = lab.job(lab.dataset(graphs.messy()), training={"epochs": ENDLESS}, **tables)
+    train = hosts.start("c1", "train", job)
+    agents = [hosts.join(host, job, train.join_address()) for host in hosts.names[1:]]
+    train.wait_for("an epoch", job.run.history)
+    hosts.run("c1", "ip", "route", "add", "blackhole", "10.9.0.4")
+    time.sleep(7)
+    epoch = job.run.latest_epoch()
+    train.wait_for("news", lambda: job.run.latest_epoch() > epoch or job.run.events("stalled"))
+    assert job.run.events("stalled") == []
+    told = lab.run(*hosts.prefixes["c1"], lab.binary, "status", job.run, "--json")
+    assert json.loads(told.stdout)["state"] == "training"
+
+    kill_with_descendants(agents[-1].pid)
+    lost = time.time()
+    stall = train.wait_for("a stall", lambda: job.run.events("stalled"))[0]
+    assert stall["time"] < lost + 10 and "c4" in stall["machines"]

@@ -27,3 +27,20 @@ The command holds a stall back while that changes, unless it hears a machine wit
 **Tests.** `tests/schedulers/test_slurm_batch_host.py::test_a_command_that_is_cut_off_tells_a_stall_only_when_there_is_one`, which failed before, two in `submit/src/cut_off.rs`, and the audit's `cut_machine_that_only_logs`.
 
 **Cost.** One more field in the command's message to agents. Nothing is read or written while all are in touch.
+
+## When only some machines are cut off
+
+With one working machine cut from `train` alone, the log said that it was unreachable, and `status` said `stalled` and exited 0, while some 80 epochs were saved. Here too a cut and a loss need not sound alike, since the others are heard.
+
+**Fix.** The coordinator's state, which every heartbeat passes on, says whether it hears all working machines with nothing late. The monitor leaves a machine's silence out once that has lasted 4 s, while a machine whose nodes run
+passes that word on freshly. `status` uses the same monitor. The coordinator takes the word back 2.5 s after a fault, which is before the monitor would begin to use it, so the report of a lost machine comes when it did.
+After a fault beyond such a cut, the report comes as soon as the word is taken back.
+
+**Not chosen.** The heard machines' links would show that the other's nodes live, but not that its agent and disk do. Passing the unheard machine's heartbeat on through the coordinator and a third machine would also name the right node
+in a later stall, but takes three new messages. Adding only "may be training" to the stall would have left the log without its epochs.
+
+**Left.** If the nodes start again during the cut, or anything is late, the stall names the unheard machine too. The log lacks the starts of that machine's processes. A prediction needs every machine's results, so there the cut is a stall.
+
+**Tests.** `simulation/tests/unheard.rs`, and `test_a_machine_that_only_train_does_not_hear_stalls_nothing_until_it_is_lost`, which failed before.
+
+**Cost.** One flag in the coordinator's state.

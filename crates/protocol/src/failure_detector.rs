@@ -50,6 +50,8 @@ pub struct FailureDetector {
     pub(crate) unanswered: BTreeMap<SocketAddr, Time>,
     /// The machines for which etcd is late, also where the listener has put that down to their busy links.
     pub(crate) miss_etcd: BTreeSet<Machine>,
+    /// The machines that only this listener does not hear. Their silence holds nothing up.
+    pub(crate) heard_by_others: BTreeSet<Machine>,
 }
 
 /// A machine has not heard one of its parts, or with no part, has itself not been heard.
@@ -174,6 +176,12 @@ impl FailureDetector {
         self.silences(placement).map(|silence| silence.length).max().unwrap_or_default()
     }
 
+    /// Whether every machine of `placement` has been heard, and nothing is late or crawls on any.
+    pub(crate) fn hears_all(&self, placement: &[Machine]) -> bool {
+        placement.iter().all(|machine| self.get(machine).is_some_and(|it| it.crawling.is_empty()))
+            && self.longest_silence(placement) < LATE
+    }
+
     /// The machines that are late, or of which a part is.
     pub fn late<'a>(&self, placement: &'a [Machine]) -> Vec<&'a Machine> {
         placement
@@ -184,7 +192,7 @@ impl FailureDetector {
 
     /// A part that was silent when its machine was last heard is taken to be so still.
     fn silences<'a>(&'a self, placement: &'a [Machine]) -> impl Iterator<Item = Silence<'a>> {
-        placement.iter().flat_map(|machine| {
+        placement.iter().filter(|it| !self.heard_by_others.contains(it)).flat_map(|machine| {
             let unheard = self.unheard_for(machine);
             let parts = self.last_heartbeat(machine).into_iter().flat_map(|heartbeat| &heartbeat.silences);
             let parts = parts.map(move |(part, length)| (Some(part), *length + unheard));
@@ -194,7 +202,12 @@ impl FailureDetector {
 
     /// How long ago a machine's last heartbeat came.
     pub fn unheard_for(&self, machine: &Machine) -> Duration {
-        self.now.saturating_sub(self.heartbeats.get(machine).map_or(self.started, |&(heard, _)| heard))
+        self.now.saturating_sub(self.heard_at(machine))
+    }
+
+    /// When it came.
+    pub(crate) fn heard_at(&self, machine: &Machine) -> Time {
+        self.heartbeats.get(machine).map_or(self.started, |&(heard, _)| heard)
     }
 
     /// A machine's last heartbeat, however old.

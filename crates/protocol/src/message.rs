@@ -343,6 +343,9 @@ pub struct RunState {
     /// Whether the nodes make a pass, and save nothing.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_pass: bool,
+    /// Whether the coordinator hears every machine that has a slot, and none tells of anything late.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hears_all: bool,
     /// What holds it up that only the coordinator can see.
     pub obstacle: Option<Stall>,
     /// The last fault that only the coordinator could see, and the generation that it ended.

@@ -16,6 +16,9 @@ use crate::{
     NodesState, Part, Phase, Record, Remedy, RunSpec, RunState, Stall, Time, listed,
 };
 
+/// How old the coordinator's word may be when it has come by way of another machine.
+const FRESH: Duration = HEARTBEAT.saturating_mul(3);
+
 /// Something to tell the user.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
@@ -360,7 +363,7 @@ impl Monitor {
 
     /// What there is to tell now. Call it several times a second.
     pub fn poll(&mut self, now: Time) -> Vec<Event> {
-        self.detector.observe(now, &self.placement);
+        self.observe(now);
         if self.saved < self.published {
             self.saved = self.detector.witnessed(self.spec.copies).clamp(self.saved, self.published);
         }
@@ -420,6 +423,37 @@ impl Monitor {
         }
         self.commit_log.forget(CommitLog::RECENT, self.told.epoch);
         events
+    }
+
+    fn observe(&mut self, now: Time) {
+        self.detector.heard_by_others = self.heard_by_others(now);
+        self.detector.observe(now, &self.placement);
+    }
+
+    /// The machines that train on beyond a cut from this listener, by the coordinator's word that it hears them all.
+    ///
+    /// That word is taken back [`LATE`] after a fault, and is believed only while it is fresh. So it puts off no report.
+    fn heard_by_others(&self, now: Time) -> BTreeSet<Machine> {
+        let trains = |run: &&Arc<RunState>| {
+            run.hears_all && !run.is_pass && matches!(run.phase, Phase::Running { .. } | Phase::Finishing)
+        };
+        let Some(run) = self.run.as_ref().filter(trains) else { return BTreeSet::new() };
+        let unheard_for = |machine| now.saturating_sub(self.detector.heard_at(machine));
+        let passes_it_on = |machine| {
+            self.runs_in(machine, run).is_some_and(|it| {
+                it.run.as_ref() == Some(run)
+                    && unheard_for(machine) + it.silence_of(&Part::Coordinator) < FRESH
+            })
+        };
+        let unheard = self.placement.iter().filter(|it| unheard_for(it) >= LATE + FRESH);
+        unheard.filter(|_| self.placement.iter().any(passes_it_on)).cloned().collect()
+    }
+
+    /// The heartbeat of a machine whose nodes run in the generation of `run`.
+    fn runs_in(&self, machine: &Machine, run: &RunState) -> Option<&Heartbeat> {
+        self.detector.get(machine).filter(|it| {
+            it.generation() == run.generation && matches!(it.nodes, NodesState::Running | NodesState::Done)
+        })
     }
 
     fn phase(&self) -> Phase {
@@ -718,12 +752,8 @@ impl Monitor {
         let has_begun =
             |run: &&Arc<RunState>| matches!(run.phase, Phase::Running { base, .. } if base <= self.saved);
         let Some(run) = self.run.as_ref().filter(has_begun) else { return false };
-        let is_running = |machine| {
-            self.detector.get(machine).is_some_and(|it| {
-                it.generation() == run.generation
-                    && matches!(it.nodes, NodesState::Running | NodesState::Done)
-            })
-        };
+        let is_running =
+            |machine| self.runs_in(machine, run).is_some() || self.detector.heard_by_others.contains(machine);
         let has_saved = self.last_report.as_ref().is_some_and(|last| self.saved > last.saved);
         let tolerated = if has_saved || !self.told.stalled { SILENCE } else { LATE };
         self.placement.iter().all(is_running)
@@ -811,7 +841,7 @@ impl Monitor {
         // Those that are making links explain the silences of others.
         let (joining, others): (Vec<_>, Vec<_>) = heartbeats.into_iter().partition(|(_, it)| it.is_joining);
         joining.into_iter().chain(others).for_each(|(machine, it)| monitor.hear(STANDSTILL, &machine, it));
-        monitor.detector.observe(STANDSTILL, &monitor.placement);
+        monitor.observe(STANDSTILL);
         monitor.detector.recall_outage();
         let (phase, obstacle) = (monitor.phase(), monitor.obstacle());
         if phase == Phase::Failed {

@@ -339,6 +339,7 @@ impl Coordinator {
             }
         };
         self.tell_of_refusals(now);
+        self.run.hears_all = self.detector.hears_all(&self.run.placement);
         let stands = self.run.is_unattended && self.run.phase != Phase::Failed;
         self.run.earlier_failure = self.own_generation().filter(|_| stands).and_then(|it| it.failure.clone());
         self.run.relapse = self.setbacks.relapses.stall(now);

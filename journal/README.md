@@ -151,6 +151,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [launchers](launchers.md): Ray and Slurm, which only start agents.
 - [real-sites](real-sites.md): choosing addresses and names, and hosts that lose only large packets.
 - [real-machines](real-machines.md): power losses and partitions on separate machines.
+- [hard-cases](hard-cases.md): 32 stages with 8 batches in flight on 1,024 nodes through faults, and graphs with no communities or with giant hubs.
 - [audit](audit.md): the independent audit's method and findings.
 - [audit-of-pauses](audit-of-pauses.md): the audit of the rebuilt control plane, and the review of its tests.
 - [audit-of-the-engine](audit-of-the-engine.md): the audit of delta coding, listed mirrors and split embeddings, on one host and on real machines.

@@ -1,11 +1,14 @@
 """What separate machines noted becomes a record in which the checker still finds faults."""
 
 import json
+from pathlib import Path
 
 import pytest
 
 from audit.checker import breaches
+from audit.observer import Observer
 from audit.record import Record
+from audit.remote.host import Host, Post
 from audit.remote.merge import merge
 
 #: How far the machine's clock is ahead of the desk's.
@@ -59,3 +62,13 @@ def test_a_recovery_takes_six_epochs_after_the_healing(tmp_path, epochs, ok):
 def test_a_process_ages_while_nobody_looks(tmp_path):
     record = merged(tmp_path, {}, looks=(1, 40), desk_looks=(1, 20, 40))
     assert [[row["born"] for row in n["all"]] for n in record.notes["processes"]] == [[1], [], [1]]
+
+
+def test_the_observer_can_look_at_a_separate_machine(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    host = Host("m0", tmp_path / "notes", tmp_path)
+    observer = Observer(Post(Path("stratum"), tmp_path / "notes", host))
+    monkeypatch.setattr(observer, "every", lambda _, look: look())
+    observer.watch_machines([host])
+    (disks,) = Record(tmp_path / "notes").notes["disks"]
+    assert list(disks["used_bytes"]) == ["m0"]

@@ -174,13 +174,17 @@ class Audit:
                 time.sleep(2)
                 self.bed.start(machine)
 
+    def stop(self) -> None:
+        """Stops the endless run with Ctrl-C."""
+        self.note("train", running=False)
+        self.bed.desk.main.send_signal(signal.SIGINT)
+        self._await_train("Ctrl-C", expected=[0, 1, 130])
+
     def finish(self, cluster: dict) -> None:
-        """Stops the endless run with Ctrl-C, and takes it to a last epoch on another grid."""
+        """Stops the run, and takes it to a last epoch on another grid."""
         bed = self.bed
         bed.verify()
-        self.note("train", running=False)
-        bed.desk.main.send_signal(signal.SIGINT)
-        self._await_train("Ctrl-C", expected=[0, 1, 130])
+        self.stop()
         grid = bed.scenario
         fewest = math.ceil(grid.partitions * grid.stages / MOST_PARTITIONS)
         stages = max(min(grid.partitions, grid.layers), fewest)

@@ -17,9 +17,10 @@ Just before a fault, and once it is healed, add a line to `FOLDER/dealt.txt` on 
 
 The kinds are named as in `audit.faults`; `merge.py` says what each must cause. A split lists
 the side away from the desk. `python -m audit.remote flip` notes its own fault. After a blackout,
-run `python -m audit.remote inspect FOLDER DIR` on every machine before anything else. At the end
-send the desk's recorder SIGTERM, and wait while it finishes the run. Then gather the folders, each
-under the name of its machine, with `desk` and `reference` among them:
+run `python -m audit.remote inspect FOLDER DIR` on every machine before anything else. SIGHUP has
+the desk's recorder stop the run and resume it, which is no fault and must raise no stall. At the
+end send it SIGTERM, and wait while it finishes the run. Then gather the folders, each under the
+name of its machine, with `desk` and `reference` among them:
 
     python -m audit.remote merge GATHERED RECORD && python -m audit check RECORD
 """

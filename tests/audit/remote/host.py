@@ -37,7 +37,7 @@ class Host(Machine):
     def __init__(self, name: str, folder: Path, directory: Path):
         folder.mkdir(parents=True, exist_ok=True)
         os.chdir(folder)
-        self.name, self.address, self.main = name, "localhost", None
+        self.name, self.host, self.address, self.main = name, name, "localhost", None
         self.disk = Directory(directory)
         self.log = folder / f"terminal-{time.time():.0f}.log"
 

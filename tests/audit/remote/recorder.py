@@ -32,6 +32,9 @@ JOBS = {
     "traced": Scenario(4, 2, machines=4, layers=4, is_traced=True, tls=True),
     "links": Scenario(5, 2, machines=5, layers=4, predicts_links=True, tls=True),
     "large": Scenario(50, 20, machines=50, vertices=50_000, layers=25),
+    "deep": Scenario(
+        32, 32, machines=32, vertices=VERTICES, layers=32, staleness=7, cap_bytes=70_000_000
+    ),
 }
 #: For a recovery, and for the last twenty epochs, as on one host.
 PATIENCE_SECONDS = 120
@@ -40,7 +43,7 @@ FLIP_SECONDS = 4
 
 
 def desk(folder: Path, directory: Path, job: str, listen: str, binary: Path) -> None:
-    """Trains until SIGTERM, and then finishes the run on another grid."""
+    """Trains until SIGTERM, and then finishes on another grid. SIGHUP stops and resumes the run."""
     post = Post(binary, folder, Host("desk", folder, directory))
     post.prepare(JOBS[job], listen=listen)
     limits = {"cap_bytes": post.scenario.cap_bytes, "spill_bytes": SPILL_BYTES}
@@ -51,9 +54,15 @@ def desk(folder: Path, directory: Path, job: str, listen: str, binary: Path) -> 
     observer.watch_run()
     observer.watch_machines([])
     signal.signal(signal.SIGTERM, lambda *_: ending.set())
+    audit, stopping = Audit(post, 0, [], USUAL, PATIENCE_SECONDS), threading.Event()
+    signal.signal(signal.SIGHUP, lambda *_: stopping.set())
     post.start(post.desk)
     exported_after = post.latest("resumed")
     while not ending.wait(0.1) and _is_running(post):
+        if stopping.is_set():
+            stopping.clear()
+            audit.stop()
+            post.start(post.desk)
         word = post.latest("stalled", "resumed")
         is_fresh = word.get("event") == "resumed" and word != exported_after
         if is_fresh and post.saved_epoch() >= word["epoch"] + EPOCHS_THAT_PROVE_RECOVERY:
@@ -61,7 +70,7 @@ def desk(folder: Path, directory: Path, job: str, listen: str, binary: Path) -> 
             post.export()
     try:
         post.notebook.write("finishing")
-        Audit(post, 0, [], USUAL, PATIENCE_SECONDS).finish({"listen": listen})
+        audit.finish({"listen": listen})
     finally:
         shutil.copy(post.run / "events.jsonl", folder)
 

@@ -16,13 +16,14 @@ use stratum_model::Op;
 use stratum_plan::BatchSize;
 
 use super::Exchange;
+use super::one_type::Picker;
 use super::requests::Requests;
 use crate::routes::{EVERY_TYPE, List, Lists};
 use crate::seals::ensure_intact;
 
 thread_local! {
     /// A batch, and three rows for each of its runs. They grow to [`BatchSize::bytes`].
-    static ROOM: RefCell<(Batch, Vec<f32>)> = RefCell::default();
+    pub(super) static ROOM: RefCell<(Batch, Vec<f32>)> = RefCell::default();
 }
 
 /// The edges that count in some consecutive lists. Each list is cut into *runs*, whose sums are narrow.
@@ -77,15 +78,17 @@ fn list_of(is_remote: bool, at: usize) -> List {
 /// Hands out the narrow sums of the terms before `end`. They must all be asked for, in order, but for long lists.
 pub(super) struct Ahead<'a> {
     requests: &'a Requests<'a>,
-    end: usize,
+    pub end: usize,
     /// The batch's runs that are yet to be handed out, and the checksum of the rows of all of them.
     ready: Range<usize>,
     checksum: u32,
+    /// In place of a batch, for sums over [one type](super::one_type).
+    pub picker: Picker<'a>,
 }
 
 impl<'a> Ahead<'a> {
     pub fn new(requests: &'a Requests, end: usize) -> Self {
-        Self { requests, end, ready: 0..0, checksum: 0 }
+        Self { requests, end, ready: 0..0, checksum: 0, picker: Picker::new(requests.digest) }
     }
 }
 

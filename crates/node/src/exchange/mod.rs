@@ -16,6 +16,7 @@ mod gather;
 mod long_lists;
 mod maximum;
 mod messages;
+mod one_type;
 mod pages;
 mod panel;
 mod partial_sums;

@@ -1,6 +1,7 @@
 //! What owners tell the partitions that sum for their vertices: scales, wanted columns, and attention's scalars.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicU32;
 
 use anyhow::Result;
 use bytemuck::Pod;
@@ -34,6 +35,8 @@ pub(super) struct Requests<'a> {
     scales_a_row: usize,
     wanted: Option<&'a [u32]>,
     words_a_row: usize,
+    /// Of the terms that are summed for them.
+    pub digest: &'a AtomicU32,
 }
 
 impl<'a> Requests<'a> {
@@ -88,7 +91,14 @@ impl<'a> Asked<'a> {
             false => told[owner.index()].whole().expect("they have come"),
         });
         let (first, words_a_row) = (exchange.rows_for(owner).start, exchange.width.div_ceil(32));
-        Requests { first, scales: &[], scales_a_row: exchange.scales_a_row(), wanted, words_a_row }
+        Requests {
+            first,
+            scales: &[],
+            scales_a_row: exchange.scales_a_row(),
+            wanted,
+            words_a_row,
+            digest: &exchange.digests[1],
+        }
     }
 }
 

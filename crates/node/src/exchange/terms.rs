@@ -43,10 +43,19 @@ impl Exchange<'_> {
         request: Request,
         ahead: &mut Ahead,
     ) -> i64 {
-        let (sources, scale) = (Sources { rows: self.x, list: &lists.sources }, request.scales[0]);
-        if !self.is_plain() {
-            return self.sum_in_batches(sum, lists, terms, ahead);
+        if self.is_plain() {
+            return self.sum_rows(sum, &lists.sources, terms, request);
         }
+        let Some(of_type) = self.one_type(lists) else {
+            return self.sum_in_batches(sum, lists, terms, ahead);
+        };
+        ahead.picker.with(of_type, (terms, ahead.end), |list, terms| self.sum_rows(sum, list, terms, request))
+    }
+
+    /// The same for the rows that some `terms` of a `list` name.
+    #[inline(always)]
+    fn sum_rows(&self, sum: &mut [i32], list: &[u32], terms: Range<usize>, request: Request) -> i64 {
+        let (sources, scale) = (Sources { rows: self.x, list }, request.scales[0]);
         let mut make = |terms| match self.types.operand.bits() {
             // A term that is not finite would overflow its bits. Its scale alone makes the result NaN.
             _ if !scale.is_finite() => {
@@ -93,7 +102,10 @@ impl Exchange<'_> {
         if self.is_plain() {
             return Scale::fit_each(scales, self.peaks, &lists.sources, due.map(terms));
         }
-        self.fit_in_batches(scales, lists, due)
+        match self.one_type(lists) {
+            Some(of_type) => self.fit_of_type(scales, of_type, (due.clone().map(terms), lists.span(due).end)),
+            None => self.fit_in_batches(scales, lists, due),
+        }
     }
 
     /// Whether the terms are simply rows, on one scale.

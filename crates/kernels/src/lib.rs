@@ -8,7 +8,6 @@
 pub mod binned;
 mod chains;
 pub mod checksum;
-pub mod columns;
 pub mod dense;
 pub mod entries;
 pub mod exact;

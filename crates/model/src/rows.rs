@@ -9,7 +9,7 @@ use anyhow::Result;
 use stratum_graph::{Candidate, Dataset, Direction, Meta, TileEdges, Vertex};
 use stratum_kernels::random::Stream;
 use stratum_kernels::{
-    Lookahead, TileSum, binned, checksum, columns, dense, entries, exp, quantized, signs, zero_rows,
+    Lookahead, TileSum, binned, checksum, dense, entries, exp, quantized, signs, zero_rows,
 };
 
 use crate::objective::Objective;
@@ -249,17 +249,6 @@ pub fn compute_sealed(
                 Type::Float32 => zero_rows::product(out, inputs[0], node.width, multiply),
                 _ => multiply(out, inputs[0]),
             })
-        }
-        Op::Slice(start) => {
-            Ok(columns::copy((out, 0), (inputs[0], start..start + node.width), rows.vertices.len()))
-        }
-        Op::Concat => {
-            let (count, mut first) = (rows.vertices.len(), 0);
-            Ok(inputs.iter().fold(0u32, |written, x| {
-                first += x.len() / count;
-                let more = columns::copy((out, first - x.len() / count), (x, 0..x.len() / count), count);
-                written.wrapping_add(more)
-            }))
         }
         // These go through buffers of their own, where one bit bears on many results.
         Op::LossGradient | Op::TypeCounts => {

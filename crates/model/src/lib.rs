@@ -8,6 +8,7 @@ mod balance;
 mod builder;
 pub mod curves;
 pub mod formula;
+mod gelu;
 mod graph;
 mod layers;
 pub mod links;

@@ -2,7 +2,6 @@
 //!
 //! A row's result never depends on the rest of its block, so a mirror of a vertex gets its owner's bits.
 
-use std::f32::consts::{FRAC_1_SQRT_2, FRAC_2_SQRT_PI};
 use std::ops::Range;
 
 use anyhow::Result;
@@ -18,7 +17,7 @@ use crate::packed::Packed;
 use crate::precision::Type;
 use crate::twice::{digest, twice};
 use crate::weights::Weights;
-use crate::{Purpose, rounding};
+use crate::{Purpose, gelu, rounding};
 
 /// Where a block's features and labels are.
 #[derive(Clone, Debug)]
@@ -434,8 +433,8 @@ fn map(out: &mut [f32], x: &[f32], function: Unary) {
         Unary::Sin => entries::map(out, x, libm::sinf),
         Unary::Cos => entries::map(out, x, libm::cosf),
         Unary::Erf => entries::map(out, x, libm::erff),
-        Unary::Gelu => entries::map(out, x, |x| x * normal_share(x)),
-        Unary::GeluSlope => entries::map(out, x, |x| normal_share(x) + x * normal_density(x)),
+        Unary::Gelu => gelu::values(out, x),
+        Unary::GeluSlope => gelu::slopes(out, x),
         Unary::Lgamma => entries::map(out, x, libm::lgammaf),
         Unary::Digamma => entries::map(out, x, |x| digamma(x.into()) as f32),
     }
@@ -452,14 +451,6 @@ fn digamma(x: f64) -> f64 {
     }
     let r = 1.0 / (x * x);
     libm::log(x) - 0.5 / x - r * (1.0 / 12.0 - r * (1.0 / 120.0 - r / 252.0))
-}
-
-fn normal_share(x: f32) -> f32 {
-    0.5 * libm::erfcf(-x * FRAC_1_SQRT_2)
-}
-
-fn normal_density(x: f32) -> f32 {
-    0.5 * FRAC_2_SQRT_PI * FRAC_1_SQRT_2 * libm::expf(-0.5 * x * x)
 }
 
 /// Adds a tile's next `count` vertices to `tile_sum`, its share of a parameter's gradient, which starts at zero.

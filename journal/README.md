@@ -29,6 +29,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [unfilled-arguments](unfilled-arguments.md): refusing what `forward` asks for and would not get, and decoders that a run would not use.
 - [some-vertices](some-vertices.md): kinds, known labels and `x[mask]` as masked rows of one graph, and draws that can be checked.
 - [strips-of-edges](strips-of-edges.md): one fast way to compute on edges, timed against PyG, and a loss of the user's own for pairs.
+- [one-relation](one-relation.md): a relation's sum by the plain kernel, GELU, and why models with kinds stay slower than they should.
 - [both-ends](both-ends.md): messages that read both ends, with the target's gradient as one more sum of messages.
 - [own-decoders](own-decoders.md): cutting a `forward` that scores pairs into embeddings and a decoder.
 - [tracer-contract](tracer-contract.md): refusing state by name, in place of a sandbox that tried it.

@@ -3,6 +3,7 @@
 **Decision.** A node stays within one NUMA node if its machine's partitions divide evenly among them. If it has more threads than one has cores, it interleaves its pages. Otherwise the kernel decides.
 
 **No gain has been measured,** since every machine that we had has one NUMA node. The rule is tested against made-up folders of processors, and both system calls against the real kernel.
+A run that saw such a folder in place of the kernel's put its nodes on the expected processors, or interleaved, and had the same hash either way.
 
 ## The problem
 
@@ -20,6 +21,11 @@ and its matrices wherever their first pass did. The gathers are [bound by memory
 | A thread pinned to each core | Not built. Stages take turns on the same cores, and runs that share a host know nothing of each other. |
 
 Hardware threads count as what they are in two places, by one function: the planner gives each half of a core's products, and the rule above compares a node's threads with cores.
+
+## One node on 32 threads
+
+The goal is 85% of the efficiency that it has on 8. It was [55%](against-the-release.md#one-node-from-1-to-32-cores) when last timed, and has not been timed since, for lack of a quiet host.
+`benchmarks/threads.py` times it beside four nodes of 8 threads that share only the hardware, which tells the host's limit from the engine's.
 
 ## Libraries
 

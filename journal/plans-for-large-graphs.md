@@ -41,6 +41,9 @@ By degree, 974 of 62,500 tiles took the model's epoch from 44.2 to 37.0 s, and 3
 
 Shrinking stays for when no tile is worth tearing out. Without it the tests' graph with a mixing of 0.05 stayed at 1.13.
 
+The main job's plans hardly change. On 128 machines it has 3.97M partial sums for 3.94M and 1.39M mirrors as before, the busiest machine has 1.04 for 1.08, and planning takes 32 core-s for 59.
+On 11 the counts are the same within 0.1%, in 13 core-s for 16.
+
 ## The start
 
 Six real agents on three cores took the stand-in from the submitter, with 521,000 mirrors. The first node started 26.0 s after the command with 78da0534, and 19.2 s with all of these, once each and beside other work. Both saved the same bits.
@@ -49,6 +52,8 @@ Six real agents on three cores took the stand-in from the submitter, with 521,00
 - **Packed mirrors are read in blocks,** holes are skipped, and neighbouring records are written together (`graph/src/nearby.rs`). The file is as it was. A seeder still reads each row by itself.
 - **A large assignment goes through the first few machines.** This plan's is about 22 MB, which 128 machines would take from one link. That is computed, and the gain was not measured.
 - **A start has a price:** 20 µs for each of a machine's mirrors and 1 µs for each hub, beyond 15 s. Those are estimates from 98 µs a mirror before the blocks, of which fetching runs on several threads.
+
+The large graph trained an epoch of one narrow layer on 16 emulated partitions with 7.6M listed mirrors, so the nodes found what the count had.
 
 ## Left undone
 

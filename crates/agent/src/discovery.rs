@@ -116,19 +116,28 @@ fn query(
     if arrival::is_new(context) {
         arrival::fit_in(context, &directory, has_spoken);
     }
-    let assignment: Option<Arc<Assignment>> = if directory.assignment > own {
-        // It may take seconds to come, and to ask the same process again would only make that longer.
-        static ASKED: Mutex<BTreeSet<SocketAddr>> = Mutex::new(BTreeSet::new());
-        lock(&ASKED).insert(address).then_some(())?;
-        let is_first = directory.is_heavy && own == AssignmentId::default();
-        let passed_on = is_first.then(|| from_a_senior(context, &directory)).flatten();
-        let answer =
-            passed_on.map_or_else(|| context.client.json(address, &Query::Assignment), |it| Ok(Some(it)));
-        lock(&ASKED).remove(&address);
-        answer.ok()?
-    } else {
-        None
-    };
+    if directory.assignment <= own {
+        return Some(Discovered { directory, assignment: None });
+    }
+    // It may take seconds to come and to be checked, and to ask the same process again would only make that longer.
+    static ASKED: Mutex<BTreeSet<SocketAddr>> = Mutex::new(BTreeSet::new());
+    lock(&ASKED).insert(address).then_some(())?;
+    let discovered = with_assignment(context, address, own, directory);
+    lock(&ASKED).remove(&address);
+    discovered
+}
+
+fn with_assignment(
+    context: &AgentContext,
+    address: SocketAddr,
+    own: AssignmentId,
+    directory: Directory,
+) -> Option<Discovered> {
+    let is_first = directory.is_heavy && own == AssignmentId::default();
+    let passed_on = is_first.then(|| from_a_senior(context, &directory)).flatten();
+    let answer =
+        passed_on.map_or_else(|| context.client.json(address, &Query::Assignment), |it| Ok(Some(it)));
+    let assignment: Option<Arc<Assignment>> = answer.ok()?;
     if assignment.as_ref().is_some_and(|it| it.subject.lineage.excludes(lineage(context))) {
         static TOLD: Once = Once::new();
         let AgentContext { name, dir, .. } = context;

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+import time
 
 import numpy as np
 import psutil
@@ -178,6 +179,40 @@ def test_a_search_keeps_to_the_least_cap_of_its_job(lab):
     assert "failed" not in search.finish() and (lab.folder / "tight").read_text() == roomy
 
 
+def searchers(parent: int) -> list[psutil.Process]:
+    found = []
+    for process in psutil.Process(parent).children(recursive=True):
+        with contextlib.suppress(psutil.Error):
+            found += [process] * (process.cmdline()[1:] == ["searcher"])
+    return found
+
+
+def test_a_slow_search_is_no_stall_and_a_frozen_one_names_its_machine(lab):
+    graph = graphs.directed(60_000, 60_000)
+    graph = {"x": graph["x"], "edge_index": graph["edge_index"]}
+    dataset = lab.dataset(graph | {"train_edge_index": graph["edge_index"][:, :100]})
+    model = {"kind": "gcn", "num_layers": 1, "hidden_channels": 512}
+    job = lab.job(dataset, model=model, training={"epochs": 0}, **grid(1, 1, {"threads": 1}))
+    search = lab.start("predict", lab.train(job), "partners", "--partners-of=0")
+
+    def long_searcher() -> psutil.Process | None:
+        """Those that only find vertices end sooner."""
+        with contextlib.suppress(psutil.Error):
+            return next((it for it in searchers(search.pid) if it.cpu_times().user > 0.2), None)
+
+    searcher = search.wait_for("a batch", long_searcher)
+    for _ in range(12):
+        goal = searcher.cpu_times().user + 0.02
+        searcher.resume()
+        while searcher.cpu_times().user < goal:
+            time.sleep(0.005)
+        searcher.suspend()
+        time.sleep(1)
+    assert "stalled" not in search.log.read_text()
+    search.wait_for("a stall", lambda: "stalled" in search.log.read_text())
+    assert "stalled: no work moves in the search for partners on m" in search.log.read_text()
+
+
 def test_faults_cost_only_time(lab):
     tables = grid(3, 1, machines=3, **MANUAL)
     job = lab.job(lab.dataset(six_tiles(types=0)), training=SHORT, **tables)
@@ -195,10 +230,9 @@ def test_faults_cost_only_time(lab):
 
     def kill_a_searcher():
         def has_killed():
-            for process in psutil.Process(agents[0].pid).children(recursive=True):
+            for process in searchers(agents[0].pid):
                 with contextlib.suppress(psutil.Error):
-                    if process.cmdline()[1:] == ["searcher"]:
-                        process.kill()
+                    process.kill()
             return "has failed" in search.log.read_text()
 
         while not has_killed():

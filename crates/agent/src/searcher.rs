@@ -5,9 +5,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use stratum_base::progress;
 use stratum_base::timeouts::{HEARTBEAT, POLL, REPLACE_AFTER, SILENCE};
-use stratum_cluster::net::{Query, SearchTask};
+use stratum_cluster::net::{Query, SearchTask, note_for_asker};
 use stratum_cluster::process::{Output, Process, be_nice, itself};
 use stratum_control::partners::Setup;
 
@@ -47,7 +46,7 @@ pub fn ask(
         match outputs.recv_timeout(HEARTBEAT) {
             Ok(Output::Line(_)) => {
                 moved = Instant::now();
-                progress::note();
+                note_for_asker();
             }
             Ok(Output::Exit(exit)) if exit.code == Some(0) => return Ok(File::open(&setup.reply)?),
             Ok(Output::Exit(exit)) => bail!("its searcher {}", exit.how),

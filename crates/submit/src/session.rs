@@ -703,6 +703,15 @@ impl<'a> Session<'a> {
         &mut self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.meanwhile_waiting(work, || None)
+    }
+
+    /// The same for `work` that waits for machines. If it stands still, `culprit` may know the stall.
+    pub fn meanwhile_waiting<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+        culprit: impl Fn() -> Option<Stall>,
+    ) -> Result<T> {
         let mut own_work = OwnWork::new(self.clock.now());
         let thread = std::thread::spawn(work);
         let pauses_training = self.log.is_some() && self.errand().is_some();
@@ -712,7 +721,7 @@ impl<'a> Session<'a> {
             self.heed_training()?;
             self.pump()?;
             let stall = self.monitor.as_mut().and_then(|monitor| own_work.poll(self.clock.now(), monitor));
-            self.tell(stall.as_slice());
+            self.tell(stall.map(|own| culprit().map_or(own, Event::Stalled)).as_slice());
         }
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }

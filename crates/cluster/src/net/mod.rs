@@ -22,7 +22,7 @@ pub use self::port_watch::PortWatch;
 pub use self::ports::{Interface, Reserved};
 pub use self::query::{
     Ahead, Answer, Client, CountTask, Offered, Prefetch, Query, SearchTask, ShardFile, bytes_answer,
-    json_answer,
+    json_answer, note_for_asker,
 };
 pub use self::roster::{Contact, Roster};
 pub use self::sender::Sender;

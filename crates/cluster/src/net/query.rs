@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::HashMap;
 use std::io::{self, Cursor, ErrorKind, Read, Write};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -232,12 +233,23 @@ pub(super) fn serve(
     }
 }
 
+thread_local! {
+    static HAS_MOVED_ELSEWHERE: Arc<AtomicBool> = Arc::default();
+}
+
+/// Tells whoever this thread is answering that the work has moved, if another process does it.
+pub fn note_for_asker() {
+    HAS_MOVED_ELSEWHERE.with(|it| it.store(true, Relaxed));
+}
+
 fn while_working<T>(link: &Link, work: impl FnOnce() -> T) -> T {
     let ((done, pending), mut thread) = (std::sync::mpsc::channel::<()>(), progress::OneThread::this());
+    let elsewhere = HAS_MOVED_ELSEWHERE.with(Arc::clone);
     std::thread::scope(|scope| {
         scope.spawn(move || {
             let timed_out = Err(std::sync::mpsc::RecvTimeoutError::Timeout);
-            let mut tag = || if thread.has_moved() { MOVING } else { WORKING };
+            let mut tag =
+                || if thread.has_moved() | elsewhere.swap(false, Relaxed) { MOVING } else { WORKING };
             while pending.recv_timeout(HEARTBEAT) == timed_out && link.send(tag(), &[]).is_ok() {}
         });
         let outcome = work();

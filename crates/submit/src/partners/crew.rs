@@ -1,5 +1,6 @@
 //! The machines that hold a pass's embeddings: asking them all, and making the embeddings again when one fails.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
@@ -12,7 +13,7 @@ use stratum_cluster::net::{Client, Query, SearchTask};
 use stratum_control::partners::{Parcel, Request, Share};
 use stratum_model::links::Scorer;
 use stratum_plan::Searching;
-use stratum_protocol::{AssignmentId, Machine};
+use stratum_protocol::{AssignmentId, Cause, Machine, Stall, listed};
 
 use super::Inquiry;
 use crate::session::{Offer, Session};
@@ -33,6 +34,8 @@ pub(super) struct Searchers {
     hosts: Vec<(Machine, SocketAddr, Share)>,
     client: Arc<Client>,
     offer: Arc<Mutex<Offer>>,
+    /// The positions in `hosts` of those that owe a reply.
+    awaited: Mutex<BTreeSet<usize>>,
 }
 
 impl<'s, 'a> Crew<'s, 'a> {
@@ -50,7 +53,8 @@ impl<'s, 'a> Crew<'s, 'a> {
         let mut attempts = 1;
         loop {
             let (searchers, work) = (self.searchers.clone(), work.clone());
-            let error = match self.session.meanwhile(move || Ok(work(&searchers)))? {
+            let culprit = || self.searchers.stall();
+            let error = match self.session.meanwhile_waiting(move || Ok(work(&searchers)), culprit)? {
                 Ok(done) => return Ok(done),
                 Err(error) if error.is::<Refused>() || error.is::<Diverged>() => return Err(error),
                 Err(error) if attempts == MOST_ATTEMPTS => {
@@ -134,7 +138,22 @@ impl Searchers {
         let hosts = shares(&pass).into_iter().map(host).collect::<Result<_>>()?;
         session.end_errand()?;
         let (client, offer) = (session.client.clone(), session.offer.clone());
-        Ok(Self { at_rest: session.assignment().spec.id, pass, hosts, client, offer })
+        Ok(Self {
+            at_rest: session.assignment().spec.id,
+            pass,
+            hosts,
+            client,
+            offer,
+            awaited: Mutex::default(),
+        })
+    }
+
+    /// Why nothing moves, if any machine owes a reply.
+    fn stall(&self) -> Option<Stall> {
+        let late = BTreeSet::from_iter(lock(&self.awaited).iter().map(|&it| &self.hosts[it].0));
+        let reason =
+            || format!("no work moves in the search for partners on {}", listed(late.iter().copied()));
+        (!late.is_empty()).then(|| Stall::new(Cause::Process, reason()).blaming(late.iter().copied()))
     }
 
     /// See [`room`].
@@ -150,7 +169,9 @@ impl Searchers {
     ) -> Result<Vec<Parcel<H>>> {
         let bytes = Arc::from(request.to_bytes());
         let request = lock(&self.offer).add(&bytes);
-        let ask = |(machine, address, share): &(Machine, SocketAddr, Share)| {
+        lock(&self.awaited).extend(0..self.hosts.len());
+        let ask = |host: usize| {
+            let (machine, address, share) = &self.hosts[host];
             let share = Share { threads: share.threads.min(threads), ..share.clone() };
             let task = SearchTask {
                 at_rest: self.at_rest,
@@ -160,12 +181,13 @@ impl Searchers {
             };
             let reply =
                 self.client.bytes(*address, &Query::Search(task).to(machine)).map_err(anyhow::Error::from);
+            lock(&self.awaited).remove(&host);
             reply
                 .and_then(|it| Parcel::from_bytes(&it))
                 .with_context(|| format!("the search on {machine} has failed"))
         };
         std::thread::scope(|scope| {
-            let all = Vec::from_iter(self.hosts.iter().map(|host| scope.spawn(move || ask(host))));
+            let all = Vec::from_iter((0..self.hosts.len()).map(|host| scope.spawn(move || ask(host))));
             all.into_iter().map(|it| it.join().expect("a query has panicked")).collect()
         })
     }

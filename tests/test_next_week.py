@@ -12,11 +12,12 @@ import graphs
 from faults import status
 from harness import Run, grid
 from stratum import Dataset
+from table_files import saved
 from test_from import contents, reference_from, successor
 from test_like import NEW, OLD
 from test_passes import job_by_hand, join
 from test_supply import bucket  # noqa: F401
-from weeks import CLASSES, RELATIONS, SPLITS, imported, with_kinds, with_labels, with_pairs
+from weeks import CLASSES, RELATIONS, SPLITS, edges, imported, with_kinds, with_labels, with_pairs
 
 LEARNED = {"embeddings": "learned", "num_layers": 2}
 
@@ -151,6 +152,16 @@ def test_another_split_of_the_pairs_is_refused(lab):
         assert not new.run.folder.exists()
     same = next_week(lab, old, with_pairs(lab, NEW, 1))
     assert "warning: the split" not in lab.stratum("train", same, "--from", old.run).stderr
+
+
+def test_it_is_refused_though_the_pairs_are_now_written_the_other_way_round(lab):
+    lab.train(old := lab.job(imported(lab, with_pairs(lab, OLD), "--undirected"), model=LEARNED))
+    rows = edges(OLD)
+    table = saved(lab, rows | {"source": rows["target"], "target": rows["source"]})
+    turned = ["--edges", table, "--pairs", table, "--type-column=type", "--undirected"]
+    other, same = (next_week(lab, old, [*turned, f"--fold={it}/5"]) for it in (2, 1))
+    assert "has another split" in lab.stratum("train", other, "--from", old.run, code=2).stderr
+    lab.stratum("train", same, "--from", old.run)
 
 
 def test_a_split_of_ones_own_may_change_only_if_nothing_learned_is_held_out(lab):

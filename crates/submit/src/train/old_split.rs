@@ -9,6 +9,7 @@ use stratum_base::{BadInput, TileId, bad_input};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::run_folder::RunFolder;
 use stratum_graph::{Dataset, Kept, Vertex};
+use stratum_model::links::{Decoder, is_undirected};
 use stratum_supply::Need;
 
 use super::old_run::OldRun;
@@ -65,7 +66,9 @@ pub(super) fn check(
     })?;
     let new_dataset = stratum_supply::open(&new.job.dataset, Need::Splits)?;
     ensure!(*new_dataset.meta() == new.dataset, "{} has just been replaced; try again", new.job.dataset);
-    let shares = learned_shares(&old_dataset, &new_dataset, kept)?;
+    // Any other decoder learns a pair's reverse with it, and a table may write its ends in either order.
+    let is_ordered = old.model.decoder == Some(Decoder::Own) && !is_undirected(&old.dataset);
+    let shares = learned_shares(&old_dataset, &new_dataset, kept, is_ordered)?;
     if let Some((share, (_, name))) = shares.into_iter().zip(HELD_OUT).find(|it| it.0 > HARMLESS_SHARE) {
         bad_input!(
             "the job cannot go on from {run}: the dataset has another split. That run was trained on {:.0}% of its {name} \
@@ -77,8 +80,9 @@ pub(super) fn check(
     Ok(())
 }
 
-/// For each of [`HELD_OUT`], the share of it that only the old dataset trains on.
-fn learned_shares(old: &Dataset, new: &Dataset, kept: &Kept) -> Result<[f64; 2]> {
+/// For each of [`HELD_OUT`], the share of it that only the old dataset trains on. That may be either way round, unless a
+/// pair `is_ordered`.
+fn learned_shares(old: &Dataset, new: &Dataset, kept: &Kept, is_ordered: bool) -> Result<[f64; 2]> {
     let (counts, mut seen) = ([new.meta().val, new.meta().test], [0; 2]);
     let mut samples = [Vec::new(), Vec::new()];
     each_example(new, |example, split| {
@@ -89,14 +93,16 @@ fn learned_shares(old: &Dataset, new: &Dataset, kept: &Kept) -> Result<[f64; 2]>
             seen[at] += 1;
         }
     })?;
-    let sampled = samples.concat();
+    let ways = |it @ ([head, tail], kind): Example| [it, if is_ordered { it } else { ([tail, head], kind) }];
+    let sampled = Vec::from_iter(samples.iter().flatten().copied().flat_map(ways));
     let old_rows = old_rows(old, new, kept, sampled.iter().flat_map(|it| it.0).collect())?;
     let in_old = |([head, tail], kind): &Example| Some(([*old_rows.get(head)?, *old_rows.get(tail)?], *kind));
     let learned = trained_among(old, sampled.iter().filter_map(in_old).collect())?;
     // What the user's own split has on both sides is no change, and import has warned of it.
     let on_both_sides = trained_among(new, sampled.into_iter().collect())?;
-    let is_leak =
-        |it: &&Example| !on_both_sides.contains(it) && in_old(it).is_some_and(|it| learned.contains(&it));
+    let only_in_old =
+        |it: &Example| !on_both_sides.contains(it) && in_old(it).is_some_and(|it| learned.contains(&it));
+    let is_leak = |it: &&Example| ways(**it).iter().any(only_in_old);
     Ok(samples.map(|sample| sample.iter().filter(is_leak).count() as f64 / sample.len().max(1) as f64))
 }
 

@@ -129,6 +129,15 @@ def test_a_bit_that_flips_in_a_steps_activations_costs_only_time(lab):
     assert job.run.history() == lab.reference(job).history()
 
 
+def test_a_dataset_that_rots_during_the_steps_is_not_blamed_on_the_host(lab):
+    dataset = lab.dataset(graphs.directed(4000, 24_000))
+    train = lab.start("train", job := lab.job(dataset, training={"sampled_steps": 2000}))
+    train.wait_for("a sampled step", lambda: losses(job.run))
+    np.memmap(dataset / "features.bin")[::101] ^= 1
+    said = train.finish(1)
+    assert "features.bin" in said.splitlines()[-1] and "memory or processor" not in said
+
+
 def test_real_machines_get_their_result(lab):
     tables = grid(2, 1, **MANUAL) | {"training": SAMPLED}
     job = lab.job(lab.dataset(graphs.weighted()), **tables)

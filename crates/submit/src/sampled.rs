@@ -22,7 +22,7 @@ use crate::session::Session;
 /// The loss is told about so many times, as the mean of the steps since the last.
 const REPORTS: u64 = 50;
 
-/// A host that flips a bit in so many attempts in a row is faulty.
+/// A flipped bit, or a damaged read of the dataset, in so many attempts in a row is no accident.
 const ATTEMPTS: u32 = 3;
 
 /// The memory that a job's sampled steps need on this host, if it has any. It refuses them if they do not fit.
@@ -74,16 +74,14 @@ pub(crate) fn take(
     };
     for _ in 1..ATTEMPTS {
         match attempt() {
-            Err(error) if error.is::<Corrupt>() => warn(format_args!(
-                "{error}, so this host's memory or processor made an error; the sampled steps begin again"
-            )),
+            Err(error) if error.is::<Corrupt>() => {
+                warn(format_args!("{error}; the sampled steps begin again"))
+            }
             outcome => return outcome,
         }
     }
     attempt().map_err(|error| match error.is::<Corrupt>() {
-        true => error.context(format!(
-            "this host's memory or processor spoilt the sampled steps {ATTEMPTS} times; run the command on another"
-        )),
+        true => error.context(format!("the sampled steps have failed {ATTEMPTS} times")),
         false => error,
     })
 }

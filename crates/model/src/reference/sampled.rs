@@ -4,6 +4,7 @@
 //! stale, whatever the exact epochs are.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 
 use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, Diverged, bad_input};
@@ -70,7 +71,7 @@ pub fn take(
                 let (loss, _) = agreed(&what, outcomes, |&(loss, digest)| (loss.to_bits(), digest))?;
                 // A processor that always slips would do so in both.
                 let is_sound = rayon::broadcast(|_| computes_known_bits()).into_iter().all(|it| it);
-                ensure!(is_sound, Corrupt("this processor does not compute the known bits".into()));
+                ensure!(is_sound, hosts_fault("the known bits came out wrong"));
                 go_on(step + 1, loss)?;
             }
         }
@@ -117,8 +118,15 @@ fn agreed<T, K: PartialEq>(what: &str, outcomes: (Result<T>, Result<T>), key: im
     match outcomes {
         (Ok(one), Ok(other)) if key(&one) == key(&other) => Ok(one),
         (Err(one), Err(other)) if one.to_string() == other.to_string() => Err(one),
-        _ => Err(differed(what).into()),
+        _ => Err(hosts_fault(differed(what)).into()),
     }
+}
+
+/// Unlike the other [`Corrupt`] errors of the steps, which name a damaged file of the dataset.
+fn hosts_fault(what: impl Display) -> Corrupt {
+    Corrupt(format!(
+        "{what}, so this host's memory or processor made an error (if that recurs, use another host)"
+    ))
 }
 
 /// The most memory that [`take`] needs on so many `threads`, if no tile's edges take more than `tile_bytes`.

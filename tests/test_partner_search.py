@@ -81,7 +81,7 @@ def test_ties_go_to_the_vertex_that_comes_first_on_every_plan(lab):
     """Most vertices have no edges, and one of three rows of features."""
     x, ends = np.eye(3, dtype=np.float32)[np.arange(1500) % 3], np.arange(40).reshape(2, -1)
     dataset = lab.dataset({"x": x, "edge_index": ends, "train_edge_index": ends})
-    (asked := lab.fresh("asked")).write_text("1499\n700\n1499\n")
+    (asked := lab.fresh("asked")).write_text("1499\r\n700\r\n1499\r\n", "utf-8-sig")
     runs = [lab.train(lab.job(dataset, training=SHORT, **it)) for it in ({}, grid(4, 1))]
     first, second = (listed(lab, it, "--partners", asked, "--top=300") for it in runs)
     lines = [it.split("\t") for it in first.splitlines()]

@@ -71,6 +71,8 @@ pub fn read(path: &Path, ends: usize, dataset: &Dataset) -> Result<Vec<Line>> {
     let text = stratum_base::input::open_text(path)
         .and_then(std::io::read_to_string)
         .map_err(|error| BadInput(format!("cannot read {place}: {error}")))?;
+    // Spreadsheets begin with a byte order mark.
+    let text = text.trim_start_matches('\u{feff}');
     let lines = Vec::from_iter(text.lines().map(|line| (line, Vec::from_iter(line.split('\t')))));
     let fields = || lines.iter().map(|(_, fields)| fields.iter().copied());
     let vertices =

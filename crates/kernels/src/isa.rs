@@ -412,14 +412,3 @@ mod x86 {
         }
     }
 }
-
-/// Asks for lines that will be written.
-#[inline(always)]
-pub(crate) fn fetch_to_write<T>(address: *const T, items: usize) {
-    for at in (0..items * size_of::<T>()).step_by(64) {
-        unsafe { std::arch::asm!("prefetchw [{}]", in(reg) address.cast::<u8>().wrapping_add(at), options(nostack, preserves_flags, readonly)) }
-    }
-}
-
-#[inline(always)]
-pub(crate) fn writes() -> bool { ({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TRIAL_W").map_or(0, |it| it.parse().unwrap())); *V }) > 0 }

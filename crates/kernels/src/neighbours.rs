@@ -260,7 +260,7 @@ impl<'l, L: FnMut(usize) -> SweptList<'l>> Sweep<'_, L> {
             let (mut replaced, mut rest, mut before) = (V::splat(0.0), 0i32, [0; SWEEP_COLUMNS]);
             for (row, sum) in totals.chunks_exact_mut(width).enumerate() {
                 let SweptList { terms, scale, wanted, wide } = list_of(row);
-                let soon = sum.as_ptr().wrapping_add(TOTALS_AHEAD * width + first); if crate::isa::writes() { crate::isa::fetch_to_write(soon, count) } else { prefetcher.fetch(soon, count) }
+                prefetcher.fetch(sum.as_ptr().wrapping_add(TOTALS_AHEAD * width + first), count);
                 let parts = sum[first..][..count].chunks_exact(V::LANES);
                 rest = parts.remainder().iter().fold(rest, |rest, &x| rest.wrapping_add(x));
                 for part in parts {

@@ -14,7 +14,7 @@ pub struct Terms<'a> {
 /// Asks for a row that will soon be read.
 #[inline]
 pub fn fetch<T>(rows: &[T], row: usize, width: usize) {
-    if crate::isa::writes() { crate::isa::fetch_to_write(rows.as_ptr().wrapping_add(row * width), width) } else { prefetch(rows.as_ptr().wrapping_add(row * width), width) }
+    prefetch(rows.as_ptr().wrapping_add(row * width), width);
 }
 
 /// Asks for a few items that will soon be read.
@@ -70,10 +70,4 @@ mod tests {
         exp(&mut ends);
         assert!(ends[..4] == [1.0, 0.0, 0.0, f32::INFINITY] && ends[4].is_nan());
     }
-}
-
-/// Asks for a total.
-#[inline]
-pub fn fetch_total<T>(items: &[T]) {
-    if crate::isa::writes() { crate::isa::fetch_to_write(items.as_ptr(), items.len()) } else { fetch_all(items) }
 }

@@ -156,7 +156,7 @@ impl Exchanging {
     pub fn chunk_tiles(meta: &Meta, width: usize, [partitions, tiles, threads]: [usize; 3]) -> usize {
         let (tile_words, portion) = (width * meta.tile_rows, Self::portion(meta, width, partitions as u32));
         let words = (tiles * tile_words / (CHUNKS_A_THREAD * threads)).max(LEAST_PORTION_WORDS);
-        (words.min(portion * threads.min(2) / 2) / tile_words).min(tiles).min({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TRIAL_CHUNK").map_or(99, |it| it.parse().unwrap())); *V }).max(1)
+        (words.min(portion * threads.min(2) / 2) / tile_words).min(tiles).max(1)
     }
 
     /// The pages of a partition that would need some for `all` its rows, and may have the `most`. While every row has
@@ -198,7 +198,7 @@ impl Demand<'_> {
         let chunk_tiles = Exchanging::chunk_tiles(meta, width, [links + 1, tiles, *threads]);
         let (chunk_rows, frame_words) =
             (chunk_tiles * meta.tile_rows, Exchanging::frame_words(meta, width, self.partitions));
-        let band_chunks = (tiles / chunk_tiles / (LEAST_BANDS * threads)).min({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TRIAL_BAND").map_or(BAND_ROWS, |it| it.parse().unwrap())); *V } / chunk_rows);
+        let band_chunks = (tiles / chunk_tiles / (LEAST_BANDS * threads)).min(BAND_ROWS / chunk_rows);
         let band_chunks = if outline.is_banded { band_chunks.max(1) } else { 1 };
 
         let rounded = usize::from(outline.has_rounded_exchange);

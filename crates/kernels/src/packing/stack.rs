@@ -61,7 +61,7 @@ impl<L: Lanes> Stack<'_, L> {
     pub fn fetch(&self, way: isize) {
         let soon =
             self.words.as_ptr().wrapping_add(self.len).wrapping_offset(2 * way * FETCHED_WORDS as isize);
-        if way > 0 && crate::isa::writes() { crate::isa::fetch_to_write(soon, FETCHED_WORDS) } else if way > 0 || ({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TRIAL_POP").map_or(1, |it| it.parse().unwrap())); *V }) > 0 { Prefetcher::NEAR.fetch(soon, FETCHED_WORDS) }
+        Prefetcher::NEAR.fetch(soon, FETCHED_WORDS);
     }
 
     /// Pushes the low `bits` of each lane, at most 32. The higher ones must be zero.

@@ -29,8 +29,8 @@ impl Total<'_> {
     #[inline(always)]
     pub fn fetch(self) {
         match self {
-            Self::Narrow(total) => scaled::fetch_total(total),
-            Self::Wide(total) => scaled::fetch_total(total),
+            Self::Narrow(total) => scaled::fetch_all(total),
+            Self::Wide(total) => scaled::fetch_all(total),
         }
     }
 }

@@ -23,7 +23,7 @@ use crate::workers::{RowBuffers, Workspace};
 const SLICE_TERMS: usize = 4 * NARROW_TERMS;
 
 /// How many slices a thread takes at a time.
-const SLICES_A_TASK: usize = 32;
+const SLICES_A_TASK: usize = 16;
 
 /// An owned vertex's list with fewer terms is left to its band, which has most of their rows in cache.
 const BANDED_TERMS: usize = 16 << 10;
@@ -71,7 +71,7 @@ impl<'a> LongLists<'a> {
         let lists = Vec::from_iter(exchange.routes().longest.iter().filter_map(with_owner));
         // A list may be all self loops, which some sums leave out. It still needs the task that gives it its sum.
         let slices =
-            lists.iter().map(|&(list, _)| terms(list).div_ceil({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TRIAL_SLICE").map_or(SLICE_TERMS, |it| it.parse().unwrap())); *V }).max(1)).max().unwrap_or(0);
+            lists.iter().map(|&(list, _)| terms(list).div_ceil(SLICE_TERMS).max(1)).max().unwrap_or(0);
         let empty = LongSum { sum: vec![0; exchange.width], checksum: 0 };
         let under_way = Mutex::new((vec![empty; lists.len()], slices));
         Self { exchange, asked, lists, slices, has_begun: false.into(), under_way, sums: OnceLock::new() }

@@ -400,7 +400,7 @@ impl<'p, 'o> Reduction for PartialSums<'_, 'p, 'o> {
             chunk.open(&self.pages, |row| self.overflow(owner, row))?;
             chunk.clear();
             let (start, mut soon) = (chunk.rows.start, sums.iter().rev());
-            soon.by_ref().take({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TRIAL_AHEAD").map_or(3, |it| it.parse().unwrap())); *V }).for_each(|sum| chunk.total_of_others(sum.row() - start).fetch());
+            soon.by_ref().take(ROWS_AHEAD).for_each(|sum| chunk.total_of_others(sum.row() - start).fetch());
             for (index, sum) in sums.iter().enumerate().rev() {
                 soon.next().into_iter().for_each(|sum| chunk.total_of_others(sum.row() - start).fetch());
                 let (wanted, reference) = (requests.wanted(sum.row()), references.of(first + index));

@@ -95,6 +95,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [parking](parking.md): stashes that wait in the idle stage before, which makes room for references and mirrors.
 - [memory-is-the-limit](memory-is-the-limit.md): what holds 32 cores back, and sums in bands and sweeps, which move fewer bytes.
 - [cache-sets](cache-sets.md): binning shares in whole registers, a skewed matrix that showed no gain, and a large node's serial parts.
+- [instructions](instructions.md): what the compiler added to gathers, chains and the packer, a wide total's narrow part, and the first epoch.
 - [against-the-release](against-the-release.md): the main job against two earlier builds and PyG, and one node from 1 to 32 cores.
 - [numa](numa.md): a node's threads and memory on a machine with several sockets.
 - [program-size](program-size.md): why the program must stay small, and the builds that were tried.

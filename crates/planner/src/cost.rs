@@ -27,6 +27,10 @@ const OVERLAP_NORM: f64 = 2.0;
 /// them while the nodes' threads hold every core. So many of a node's bytes take so many times more of the processor.
 const RAMP: (f64, f64) = (32e6, 2.0);
 
+/// Each link has a few packets in an exchange, however little it carries. They take the processor as long as so many
+/// bytes do. This is fitted to runs on 128 machines (journal/packets-or-waits.md).
+const PACKETS_AS_BYTES: f64 = 400e3;
+
 /// What one connection carries at best. Threads take turns at it, and wake each other to.
 const CONNECTION_BYTES_PER_SECOND: f64 = 560e6;
 
@@ -412,7 +416,9 @@ impl Layout<'_> {
         let passing = parallel.total() + disk_seconds;
         // The kernel and any tunnel carry the bytes on the same cores.
         let exchanges = work.exchanges.iter().sum::<f64>();
-        let carried_bytes = worst.exchanged_bytes + RAMP.1 * worst.exchanged_bytes.min(RAMP.0 * exchanges);
+        let carried_bytes = worst.exchanged_bytes
+            + RAMP.1 * worst.exchanged_bytes.min(RAMP.0 * exchanges)
+            + PACKETS_AS_BYTES * peers * exchanges;
         let steal = self.placement.steal.min(MOST_STEAL);
         let stolen = STEAL_PER_DOUBLING * f64::from(self.placement.machines).log2() * steal;
         let processing = (passing + carried_bytes * shared.carried_byte) * (1.0 + stolen);

@@ -77,7 +77,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [passes and memory](passes-and-memory.md): prefetching from within products, skipping rows of zeros, and why products are slower on a full host.
 - [pipeline](pipeline.md): keeping the pipeline full with a stash of fixed size.
 - [sums-on-arrival](sums-on-arrival.md): an exchange without rounds, and what still holds 11 and 128 machines back.
-- [guessed-scales](guessed-scales.md): sums that leave before their scales, wider windows, and other waits among many partitions.
+- [guessed-scales](guessed-scales.md), since replaced: sums that leave before their scales, wider windows, and other waits among many partitions.
 - [mirrors](mirrors.md): mirrors chosen by what they save, and sums on a third partition.
 - [planning-from-a-summary](planning-from-a-summary.md): dataset format 2, and machines that check their own parts and count a plan's edges.
 - [large-run](large-run.md): making and training a graph of over 2^32 edges, with its hashes and where the time went.

@@ -1,7 +1,7 @@
 # Guessed scales, and other waits among many partitions
 
 **Decision.** Where a link carries only a few frames, passes run while the totals travel, small frames share a packet, windows hold a whole exchange, and a quarter of the sums leave on a guess of their scale.
-[The exchange](../docs/exchange.md#many-partitions) describes them. No bit changes.
+No bit changes. [Umpires](packets-or-waits.md) have since replaced the guesses, and [the exchange](../docs/exchange.md#many-partitions) describes the rest.
 
 **Together the three that could be taken in turns gain about a tenth on emulated links with a long delay, and nothing that shows under pauses.** The wider windows gained about as much again in one pair of runs.
 None of these trials was on separate machines. There, on 128, [the build with all of them](shares-follow-speed.md#where-the-time-goes) takes 303 to 429 ms for an exchange and b704d41e 678 to 916. Which change gains how much of that is not known.
@@ -30,7 +30,7 @@ Windows cannot change within a run. These are single runs of 3 layers with pause
 | ms for an exchange | 2,347 | 2,261 | 2,183 | 2,131 | 2,001 |
 
 Two more pairs of single runs disagree with each other. Without pauses, guesses by half of the pairs took 1,579 ms to 1,421. With pauses and a rising load on the host, all four changes took 2,004 ms to 2,310.
-The branches `trial-guesses` and `trial-two-waves` have the switches and the second wave.
+The switches and the second wave were only in trial builds, which were not kept.
 
 ## The problem
 

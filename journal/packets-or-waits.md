@@ -1,8 +1,72 @@
 # Packets or waits
 
+**Decision.** Among many partitions a few *umpires* find all scales, owners with room give no credit, and links have a third of the heartbeats. [The exchange](../docs/exchange.md#many-partitions) describes it. No bit changes.
+[Guessed scales](guessed-scales.md) are deleted, and were last in 78da0534.
+
+**The gain is small: about 5% of an exchange in float32, and 4 to 14% in int8, each give or take 5.** It does not show in whole runs. We had expected 20%.
+
 ## The question for separate machines
 
-On 128 machines int8 sends a quarter of float32's bytes, and takes nearly as long. Is the rest a cost for each packet, or for each wait? One host has no tunnels and no robbed cores, and the effect is small on 48 machines.
-So 128 machines run bare all-to-alls of several shapes in turns, and then the engine with and without relays, which trade packets for hops.
+On 128 machines int8 sends a quarter of float32's bytes, and takes nearly as long. Is the rest a cost for each packet, or for each wait? One host has no tunnels and no robbed cores.
+So 128 machines of 4 cores ran bare all-to-alls of several shapes in turns, with a throwaway program of one thread. Their hosts took a median of 8% of their cores, and up to 40%.
 
-With umpires built, the same machines are asked again: what do umpires gain by themselves, how many should there be, and would fewer threads or a cheaper code suit robbed machines?
+| bare TCP, three turns | ms a round | ms of the mean machine's processor |
+|---|---|---|
+| two machines, one packet each way | 1.2 to 1.5 | 0.4 |
+| **all to one machine and back** | **18 to 20** | 1.6 |
+| **300 bytes to each of 127 peers** | **43 to 67** | 32 |
+| the same with one connection for both ways | 49 to 73 | 29 |
+| the same by UDP, which has no acknowledgements | 40 to 42 | 17 |
+| the same with a thread that never sleeps | 52 to 58 | 76 |
+| the same in two hops, through a grid of 16 by 8 | 29 to 30 | 12 |
+| the same in three hops | 27 to 39 | 9 |
+| 55 kB to each, which is one packet here | 96 to 126 | 62 |
+| 134 kB to each, as an exchange's sums | 178 to 231 | 155 |
+| the same through the grid | 448 to 483 | 280 |
+| **an exchange's four hops, with no work** | **390 to 516** | 280 |
+
+**It is both.** Any wait for all 128 takes 18 ms, and a packet with its acknowledgement takes the processor as long as 55 kB do. So two thirds of what the tunnels take is for packets, and the two hops for scales are a quarter of the bare exchange.
+The engine had about seven packets on each link in an exchange, one of them a heartbeat.
+
+## What did not help
+
+| tried on those machines | result |
+|---|---|
+| Cubic or Reno in place of BBR, whose pacing we suspected | The four hops took 484 to 779 ms and 440 to 672, against 453 to 602. |
+| Leaving out the machines that had been robbed most, with more bytes for the others | With Cubic: 382 to 443 ms on 112, 463 to 666 on 96, and 461 to 592 on 64. The robbed ones are others a few minutes later. |
+| The engine's relays, in 11 groups, which cut the peers to 21 | 12.1 s an epoch of 8 layers, against 10.0, in one run each. They send 1.4 times the bytes, in twice the hops. |
+
+## Why umpires
+
+A grid would halve each small hop. But exponents only need their maximum, so one machine can take them in and answer, and that is one wait of 18 ms for two of 55. One umpire would take 5.6 MB each way, so there are about ten.
+They know each sender's rows from a list that the owner gives them once a generation, and a frame is still one byte a sum.
+
+Guesses filled the links during the two hops. With those short they have nothing to fill, and they cost a second sum, more packets and a flow that could turn. Plans with too many sums for umpires now have neither.
+
+These ways took turns from one exchange to the next, in GCNII 8 x 256 as 128 x 1, with 42 exchanges each. A fit took out each layer's and each epoch's own time.
+A late machine delays the next exchange too, so each is timed both between the median machine's starts and between the last one's.
+
+| time of an exchange, against owners that find their own scales | float32: median, last | int8: median, last |
+|---|---|---|
+| **10 umpires, and no credit** | **-6%, -4%** | **-14%, -4%** |
+| 3 umpires | +3%, +12% | |
+| about 30 umpires | | -12%, +10% |
+| 10, and only two of the four threads | -5%, -3% | |
+| 10, and no Rice code | -1%, +4% | |
+| standard error | 5% | 4% |
+
+The heartbeats were thinner throughout, and were not timed by themselves. They are counted: 0.23 packets a link in an exchange of 350 ms, for 0.7.
+In whole runs of the main job, one each, this build took 49.1, 50.2 and 43.6 s and 78da0534 49.8 and 41.6. The bare all-to-all then carried 44 to 79 MB/s, half of what it had on an earlier day.
+
+## Why so little
+
+**Wrong guess: the typical machine's packets set the pace.** The machine that is robbed most just then does, and its computing is in series with the links.
+In those two runs an exchange took 0.9 times the busiest machine's computing plus 320 ms, with a correlation of 0.74 and 0.83. That computing was 430 to 450 ms, and the median machine's 150 to 160. The 320 ms are about what the bytes take at the bare rate.
+Two threads were as fast as four, which fits a machine that gets less than one core from its host.
+
+Which machine that is changes from one exchange to the next. Replayed on those two runs, leaving out the 4 to 48 that had been slowest in earlier epochs only made the busiest busier.
+On a run whose tiles could not move, leaving out 8 took it from 412 ms to 343, so shares that follow speed have taken what can be foreseen.
+
+## The planner
+
+It promised 3.5 to 3.7 s for int8's 7.4 to 8.3, and 7.4 to 7.6 for float32's 9.5 to 10.0. It now adds to each link, in each exchange, the processor time of 400 kB. That is seven packets by the table above.

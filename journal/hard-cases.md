@@ -85,3 +85,17 @@ after tiles had moved to the faster machines. `generate` makes only giant hubs, 
 
 **Without communities the cut is the limit.** There are twice the partial sums, and the plan fills 1.99 of its 2 GB while it can delta-code only three quarters of the layers. The epoch is within 7% of what the network allows for those bytes,
 so only fewer bytes can help. The planner foresaw the time within 7%, and said that int8 would halve it. That was not run.
+
+## Odd jobs, and the census of models
+
+These ran on two shared cores of one host, each on the commit named plus the two fixes for false stalls. No job differed from the reference's bits.
+
+| run | commit | result |
+|---|---|---|
+| the census | 33e1b5aa | Of 184 models, 166 match torch and 18 are refused. None is wrong. |
+| seeds 71000 to 71013, and tiny ones 72000 to 72024 | 78269263 | All 39 pass. The tracer refused 2 of them. |
+| seeds 74000 to 74030, with agents started by hand | 3f6bfa58 | All 31 pass. Planning refused 4 of them. |
+| seeds 73000 to 73091 | 3f6bfa58 | 90 pass, and **2 fail**. |
+
+Seed 73087 is attention with BatchNorm in int16, on tiny features. Its first gradient is 75 off float64, where torch's float32 is itself 2.4 off. Release 0.2.0 gives the same figures.
+Seed 73091 ran out of its 120 s while it still saved an epoch every 40 s, with the reference's losses. It sends 4.8 GB an epoch among 16 nodes, and was not run again or tried on the release.

@@ -36,6 +36,14 @@ A change of plan costs the restart, and whatever the nodes have computed while t
 
 Planning for 24 machines took 5.4 s, and 15.3 s with a lost machine in the roster. Now that only machines in touch count edges, it takes 5.0 and 5.7 s.
 
+Later runs of 10 minutes, one each, gave these figures. With no spare, a run now shrinks without a machine that costs a greater share of the time than it does of the work.
+
+| fault | goodput |
+|---|---|
+| a notice of 45 s every 1.8 epochs, at random gaps; at equal gaps | 84%; 88% |
+| one of 6 machines frozen half of the time, with a spare | 96%, of epochs of 19.2 s |
+| the same with no spare, where five machines could keep about 92% | 83% |
+
 ## What was tried
 
 - **A newcomer's partition of the usual size** is made of scraps of all the others, and sent 50% to 80% more partial sums than they did. Where links set the pace, the predicted epoch was 38% longer than without the newcomer.
@@ -49,6 +57,6 @@ Planning for 24 machines took 5.4 s, and 15.3 s with a lost machine in the roste
 
 ## What is left
 
-- With no spare, a machine that keeps failing keeps its slot. A new coordinator or plan forgets the debts.
+- A new coordinator or plan forgets the debts.
 - A detached run whose machines cannot read the dataset has no planner, and waits as before. Nor does a detached run hear its scheduler.
 - A successor that is late for 2.5 s still loses its place. If all spares are late when the wait ends, the stall says that there is no spare.

@@ -14,7 +14,7 @@ So that gain belongs to [the exchange](guessed-scales.md) and [the work before i
 On 128 machines a move paused the run for 0.7 to 1.9 s, where the goal was 0.5, and 3 to 7 machines had no share. A run before the exchange's changes, on more crowded hosts, took 44.7 s.
 
 On one host, with a machine held to half its speed, three runs kept 63% to 67% of the undisturbed rate and b704d41e 61%. The goal was 78%. Pauses took 0.12 to 0.32 s, and one undisturbed run moved tiles too.
-A machine that recovers does not get all its tiles back, as its fixed costs over a small share read as a slow pace.
+A machine that recovered did not get all its tiles back. [A second rule](what-a-pace-is.md) has replaced the one below.
 
 ## Where the time goes
 
@@ -48,7 +48,7 @@ Every exchange waits for the slowest machine. A change of plan killed all nodes 
 |---|---|
 | A new assignment that keeps the nodes | Not built. Saving, recovery, spare tiles and resuming would all have to know of two plans, and of a change between them. |
 | A new generation for each move | Not built. It waits for a save, and makes every link again: 127 handshakes a node. |
-| **State in memory, which any fault forgets** | Built. The protocol and its simulation do not change, as a node that moves tiles only looks slow to them. |
+| **State in memory, which any fault forgets** | Built. The protocol does not change, as a node that moves tiles only looks slow to it. |
 
 That has three costs. After a fault the run takes one epoch with the plan's own shares. A machine keeps its planned tiles on disk, even with no share. And a notice, a newcomer or a loss still restarts the nodes, since those change which nodes exist.
 

@@ -39,14 +39,7 @@ pub fn each_kind(dataset: &Dataset, mut visit: impl FnMut(TileId, Vertex, u32)) 
 
 /// The kinds of the pairs' heads and tails.
 pub fn paired(dataset: &Dataset) -> Result<BTreeSet<[u32; 2]>> {
-    let (meta, mut ends, mut paired) = (dataset.meta(), Vec::new(), BTreeSet::new());
-    for tile in (0..meta.tiles()).map(TileId).filter(|_| meta.pairs.is_some()) {
-        let (own, first) = (dataset.read_candidates(tile)?, meta.tile_range(tile).start);
-        dataset.read_pairs(tile, &mut ends)?;
-        let heads = ends.iter().filter(|end| !end.is_tail());
-        paired.extend(heads.map(|end| [own[(end.vertex - first) as usize].kind, end.answer().kind]));
-    }
-    Ok(paired)
+    Ok(dataset.pairings()?.into_iter().map(|it| it.0).collect())
 }
 
 /// For each of so many types, whether any edge has it. That is not known if only a hub's tile could.

@@ -2,6 +2,7 @@
 //! 12 bytes a tile.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{ErrorKind, Read};
 use std::ops::Range;
@@ -187,6 +188,18 @@ impl Dataset {
         let rows = self.meta.tile_range(tile);
         let mut candidates = vec![Candidate::default(); rows.len()];
         self.read_table(Table::Labels, rows, &mut candidates).map(|()| candidates)
+    }
+
+    /// Which kinds of head and tail are paired, by which type. It reads all pairs.
+    pub fn pairings(&self) -> Result<BTreeSet<([u32; 2], usize)>> {
+        let (mut ends, mut all) = (Vec::new(), BTreeSet::new());
+        for tile in (0..self.meta.tiles()).map(TileId).filter(|_| self.meta.pairs.is_some()) {
+            let (own, first) = (self.read_candidates(tile)?, self.meta.tile_range(tile).start);
+            self.read_pairs(tile, &mut ends)?;
+            let kinds = |end: &PairEnd| [own[(end.vertex - first) as usize].kind, end.answer().kind];
+            all.extend(ends.iter().filter(|end| !end.is_tail()).map(|end| (kinds(end), end.pair_type())));
+        }
+        Ok(all)
     }
 
     /// Reads one [`Vertex`] for each of `rows`.

@@ -60,10 +60,13 @@ impl Part {
         Self::edges(meta, tile).chain([Self(Kind::Rows(Table::Vertices, meta.tile_range(tile)))])
     }
 
-    /// The vertices and the pairs of a tile, which say what is in each split.
+    /// The vertices and the pairs of a tile, which say what is in each split. Beside pairs, the labels hold the kinds.
     pub fn splits(meta: &Meta, tile: TileId) -> impl Iterator<Item = Self> + use<> {
-        let pairs = meta.pairs.is_some().then_some(Self(Kind::Pairs(tile)));
-        Self::tile_rows(meta, Table::Vertices, tile).chain(pairs)
+        let pairs = meta
+            .pairs
+            .is_some()
+            .then(|| Self::tile_rows(meta, Table::Labels, tile).chain([Self(Kind::Pairs(tile))]));
+        Self::tile_rows(meta, Table::Vertices, tile).chain(pairs.into_iter().flatten())
     }
 
     /// A tile's edges in each stored direction.

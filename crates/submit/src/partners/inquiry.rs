@@ -141,6 +141,14 @@ impl Inquiry {
         let (width, own) =
             (model.predicted(false).width, (model.decoder == Some(Decoder::Own)).then(|| model.clone()));
         let is_reciprocal = own.is_none() && weights.len() > pairs.types.max(1) as usize * width;
+        let has_kinds = pairs.kinds.iter().filter(|&&size| size > 0).count() > 1;
+        if let Some(location) =
+            question.new_graph.as_ref().filter(|_| has_kinds && (is_reciprocal || own.is_some()))
+        {
+            let (own, subject) = own_dataset()?;
+            let own_kinds = all_names(&own, NODE_TYPES_FILE, pairs.kinds.len())?;
+            check_order_of_kinds([(location, &kinds), (&subject.job.dataset, &own_kinds)], &relations)?;
+        }
         let is_directed = is_reciprocal || own.is_some() && !is_undirected(meta);
         let scoring = Scoring { own, weights: weights.len(), is_directed, likeness: Likeness::of(&dataset)? };
         let (top, name_digests) = (wanted.top.min(meta.vertices as usize), dataset.name_digests()?.clone());
@@ -202,6 +210,29 @@ fn check_pairs_of_new_graph(location: &str, new: &Dataset, old: &Pairs, by_kind:
         Some(_) => return Ok(()),
     };
     bad_input!("{location} {advice}; import it with pairs like the run's")
+}
+
+/// A decoder that tells heads from tails must get two kinds in the order that it has learned. The new graph and the run's
+/// own come each as a location and the names of its kinds.
+fn check_order_of_kinds(graphs: [(&str, &[String]); 2], relations: &[Option<u32>]) -> Result<()> {
+    let [new, old] = graphs.map(|(location, names)| {
+        let all = stratum_supply::open(location, Need::Splits)?.pairings()?.into_iter();
+        anyhow::Ok(BTreeSet::from_iter(all.map(|(kinds, it)| (kinds.map(|at| names.get(at as usize)), it))))
+    });
+    let (location, old) = (graphs[0].0, old?);
+    for (kinds, pair_type) in new? {
+        let is_learned = |kinds| relations[pair_type].is_some_and(|it| old.contains(&(kinds, it as usize)));
+        if let [Some(head), Some(tail)] = kinds
+            && !is_learned(kinds)
+            && is_learned([Some(tail), Some(head)])
+        {
+            bad_input!(
+                "{location} has pairs from the kind {head:?} to {tail:?}, and the run's decoder has learned them only the \
+                 other way round; import it with the sources and targets of those pairs swapped"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Some parameters of an epoch, end to end. No learned embedding comes to this host.

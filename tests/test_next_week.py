@@ -164,6 +164,28 @@ def test_it_is_refused_though_the_pairs_are_now_written_the_other_way_round(lab)
     lab.stratum("train", same, "--from", old.run)
 
 
+@pytest.mark.parametrize("is_turned", [False, True])
+def test_a_pair_that_the_old_run_had_as_an_edge_is_not_held_out(lab, bucket, is_turned):  # noqa: F811
+    def week(*edge_types: str) -> list:
+        """The edges of the first type join the ends of all pairs."""
+        messages, pairs = edges(OLD, 0, edge_types), edges(OLD, 0, ["binds"])
+        pairs["split"] = [SPLITS[int(it[1:]) % 5] for it in pairs["source"]]
+        if is_turned:
+            messages |= {"source": messages["target"], "target": messages["source"]}
+        tables = ["--edges", saved(lab, messages), "--pairs", saved(lab, pairs)]
+        return [*tables, "--type-column=type"]
+
+    shutil.copytree(leaky := imported(lab, week("binds")), bucket / "old")
+    lab.train(old := lab.job(leaky, model=LEARNED))
+    mended = next_week(lab, old, week("near", "binds"))
+    for options in ([], ["--old-dataset=s3://graphs/old"]):
+        refusal = lab.stratum("train", mended, "--from", old.run, *options, code=2).stderr
+        assert "had 100% of its validation pairs as edges" in refusal
+    lab.stratum("train", next_week(lab, old, week("binds", "near")), "--from", old.run)
+    lab.train(old := lab.job(mended.tables["dataset"], model=LEARNED))
+    lab.stratum("train", next_week(lab, old, week("far", "binds")), "--from", old.run)
+
+
 def test_a_split_of_ones_own_may_change_only_if_nothing_learned_is_held_out(lab):
     lab.train(old := lab.job(imported(lab, with_labels(lab, OLD))))
     shifted = next_week(lab, old, with_labels(lab, NEW, 1, split=lambda it: SPLITS[(it + 1) % 5]))

@@ -1,6 +1,6 @@
 //! Which edges say what a pair would. Edges and pairs number their types apart, so named types are matched by name.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -37,10 +37,21 @@ impl Likeness {
 
     /// That of a dataset's edges and pairs.
     pub fn of(dataset: &Dataset) -> Result<Self> {
-        let text = |file| anyhow::Ok(dataset.names(file)?.map(std::io::read_to_string).transpose()?);
-        let meta = dataset.meta();
-        let is_typed = meta.edge_types > 0 && meta.pairs.as_ref().is_some_and(|it| it.types > 0);
-        Ok(Self::new([text(EDGE_TYPES_FILE)?, text(PAIR_TYPES_FILE)?], is_typed))
+        Self::between(dataset, dataset)
+    }
+
+    /// That of an `old` dataset's edges and a `new` one's pairs. A type of edge that only the new one has is known to be
+    /// none of the old ones.
+    pub fn between(old: &Dataset, new: &Dataset) -> Result<Self> {
+        let text = |of: &Dataset, file| anyhow::Ok(of.names(file)?.map(std::io::read_to_string).transpose()?);
+        let later = text(new, EDGE_TYPES_FILE)?.unwrap_or_default();
+        let edges = text(old, EDGE_TYPES_FILE)?.map(|own| {
+            let known = HashSet::<&str>::from_iter(own.lines());
+            let all = own.lines().chain(later.lines().filter(|it| !known.contains(it)));
+            String::from_iter(all.flat_map(|it| [it, "\n"]))
+        });
+        let is_typed = old.meta().edge_types > 0 && new.meta().pairs.as_ref().is_some_and(|it| it.types > 0);
+        Ok(Self::new([edges, text(new, PAIR_TYPES_FILE)?], is_typed))
     }
 
     /// Whether an edge shows a pair with the same ends, or with its ends the other way round.

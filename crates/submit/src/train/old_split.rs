@@ -2,21 +2,25 @@
 //!
 //! The splits themselves are compared, so it does not matter whether import or the user drew them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Result, ensure};
 use stratum_base::{BadInput, TileId, bad_input};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::run_folder::RunFolder;
-use stratum_graph::{Dataset, Kept, Vertex};
+use stratum_graph::partial::Part;
+use stratum_graph::{Dataset, Direction, Kept, Likeness, TileEdges, Vertex};
 use stratum_model::links::{Decoder, is_undirected};
-use stratum_supply::Need;
+use stratum_supply::{Need, OnDemand};
 
 use super::old_run::OldRun;
+use crate::partners::NAMES;
 use crate::places::may_open_dataset;
 
 /// At most so many are looked up, of validation and of test each.
 const SAMPLE: u64 = 1 << 15;
+/// Fewer pairs are looked for among the edges, since each takes the edges of a tile.
+const EDGE_SAMPLE: usize = 1 << 10;
 /// A few mended rows may change sides. No more than this share of a score then comes from what was learned.
 const HARMLESS_SHARE: f64 = 0.01;
 const HELD_OUT: [(u8, &str); 2] = [(Vertex::VAL, "validation"), (Vertex::TEST, "test")];
@@ -68,24 +72,38 @@ pub(super) fn check(
     ensure!(*new_dataset.meta() == new.dataset, "{} has just been replaced; try again", new.job.dataset);
     // Any other decoder learns a pair's reverse with it, and a table may write its ends in either order.
     let is_ordered = old.model.decoder == Some(Decoder::Own) && !is_undirected(&old.dataset);
-    let shares = learned_shares(&old_dataset, &new_dataset, kept, is_ordered)?;
-    if let Some((share, (_, name))) = shares.into_iter().zip(HELD_OUT).find(|it| it.0 > HARMLESS_SHARE) {
+    let samples = samples(&new_dataset)?;
+    let ends = samples.iter().flatten().flat_map(|it| it.0).collect();
+    let comparison =
+        Comparison { old_rows: old_rows(&old_dataset, &new_dataset, kept, ends)?, samples, is_ordered };
+    let harmful = |shares: [f64; 2]| {
+        let (share, (_, name)) = shares.into_iter().zip(HELD_OUT).find(|it| it.0 > HARMLESS_SHARE)?;
+        Some(format!("{:.0}% of its {name} {what}", 100.0 * share))
+    };
+    if let Some(some) = harmful(comparison.learned_shares(&old_dataset, &new_dataset)?) {
         bad_input!(
-            "the job cannot go on from {run}: the dataset has another split. That run was trained on {:.0}% of its {name} \
-             {what}, so the scores would be too high. Import it with the split of {location} (the same --fold or \
-             --draw-split, and --split-seed, or the same split of your own), or leave out --from to train from the start",
-            100.0 * share
+            "the job cannot go on from {run}: the dataset has another split. That run was trained on {some}, so the scores \
+             would be too high. Import it with the split of {location} (the same --fold or --draw-split, and --split-seed, \
+             or the same split of your own), or leave out --from to train from the start"
+        );
+    }
+    if new.dataset.pairs.is_some()
+        && let Some(some) = harmful(comparison.shown_shares(location, &new.job.dataset)?)
+    {
+        bad_input!(
+            "the job cannot go on from {run}: the dataset holds out what that run has seen. It had {some} as edges, so the \
+             scores would be too high. Hold out pairs that are no edges of {location}, or leave out --from to train from \
+             the start. If those edges say nothing about the pairs, pass --same-split"
         );
     }
     Ok(())
 }
 
-/// For each of [`HELD_OUT`], the share of it that only the old dataset trains on. That may be either way round, unless a
-/// pair `is_ordered`.
-fn learned_shares(old: &Dataset, new: &Dataset, kept: &Kept, is_ordered: bool) -> Result<[f64; 2]> {
-    let (counts, mut seen) = ([new.meta().val, new.meta().test], [0; 2]);
+/// Some of each of [`HELD_OUT`].
+fn samples(dataset: &Dataset) -> Result<[Vec<Example>; 2]> {
+    let (counts, mut seen) = ([dataset.meta().val, dataset.meta().test], [0; 2]);
     let mut samples = [Vec::new(), Vec::new()];
-    each_example(new, |example, split| {
+    each_example(dataset, |example, split| {
         for at in (0..2).filter(|&at| split & HELD_OUT[at].0 != 0) {
             if seen[at] % counts[at].div_ceil(SAMPLE).max(1) == 0 {
                 samples[at].push(example);
@@ -93,17 +111,94 @@ fn learned_shares(old: &Dataset, new: &Dataset, kept: &Kept, is_ordered: bool) -
             seen[at] += 1;
         }
     })?;
-    let ways = |it @ ([head, tail], kind): Example| [it, if is_ordered { it } else { ([tail, head], kind) }];
-    let sampled = Vec::from_iter(samples.iter().flatten().copied().flat_map(ways));
-    let old_rows = old_rows(old, new, kept, sampled.iter().flat_map(|it| it.0).collect())?;
-    let in_old = |([head, tail], kind): &Example| Some(([*old_rows.get(head)?, *old_rows.get(tail)?], *kind));
-    let learned = trained_among(old, sampled.iter().filter_map(in_old).collect())?;
-    // What the user's own split has on both sides is no change, and import has warned of it.
-    let on_both_sides = trained_among(new, sampled.into_iter().collect())?;
-    let only_in_old =
-        |it: &Example| !on_both_sides.contains(it) && in_old(it).is_some_and(|it| learned.contains(&it));
-    let is_leak = |it: &&Example| ways(**it).iter().any(only_in_old);
-    Ok(samples.map(|sample| sample.iter().filter(is_leak).count() as f64 / sample.len().max(1) as f64))
+    Ok(samples)
+}
+
+/// What the new dataset holds out, to be looked up in both. What it has on both sides itself is no change, and import has
+/// warned of it.
+struct Comparison {
+    samples: [Vec<Example>; 2],
+    old_rows: HashMap<u32, u32>,
+    /// Whether a pair's reverse is another fact.
+    is_ordered: bool,
+}
+
+impl Comparison {
+    fn in_old(&self, ([head, tail], kind): &Example) -> Option<Example> {
+        Some(([*self.old_rows.get(head)?, *self.old_rows.get(tail)?], *kind))
+    }
+
+    /// For each of [`HELD_OUT`], the share of it that only the old dataset trains on.
+    fn learned_shares(&self, old: &Dataset, new: &Dataset) -> Result<[f64; 2]> {
+        let ways = |it @ ([head, tail], kind): Example| {
+            [it, if self.is_ordered { it } else { ([tail, head], kind) }]
+        };
+        let sampled = Vec::from_iter(self.samples.iter().flatten().copied().flat_map(ways));
+        let learned = trained_among(old, sampled.iter().filter_map(|it| self.in_old(it)).collect())?;
+        let on_both_sides = trained_among(new, sampled.into_iter().collect())?;
+        let only_in_old = |it: &Example| {
+            !on_both_sides.contains(it) && self.in_old(it).is_some_and(|it| learned.contains(&it))
+        };
+        Ok(self.samples.each_ref().map(|sample| share(sample, |it| ways(*it).iter().any(only_in_old))))
+    }
+
+    /// The same for the pairs that only the dataset at the `old` location has as edges.
+    fn shown_shares(&self, old: &str, new: &str) -> Result<[f64; 2]> {
+        let named = [stratum_supply::open(old, NAMES)?, stratum_supply::open(new, NAMES)?];
+        let (then, now) = (Likeness::between(&named[0], &named[1])?, Likeness::of(&named[1])?);
+        let samples = self
+            .samples
+            .each_ref()
+            .map(|all| Vec::from_iter(all.iter().copied().step_by(all.len().div_ceil(EDGE_SAMPLE).max(1))));
+        let all = || samples.iter().flatten();
+        let shown = self.edges_among(old, &then, all().filter_map(|it| self.in_old(it)).collect())?;
+        let was_shown = |it: &Example| self.in_old(it).is_some_and(|it| shown.contains(&it));
+        let on_both_sides = self.edges_among(new, &now, all().copied().filter(was_shown).collect())?;
+        Ok(samples.each_ref().map(|sample| share(sample, |it| was_shown(it) && !on_both_sides.contains(it))))
+    }
+
+    /// Those of some `pairs` that an edge shows, as import judges that. An edge is stored at both its ends, so only the
+    /// smaller of their tiles is read.
+    fn edges_among(
+        &self,
+        location: &str,
+        likeness: &Likeness,
+        pairs: Vec<Example>,
+    ) -> Result<HashSet<Example>> {
+        let source = OnDemand::open(location)?;
+        let (dataset, meta) = (source.dataset(), source.dataset().meta());
+        let mut by_tile = BTreeMap::<_, Vec<_>>::new();
+        for pair in pairs {
+            let tiles = pair.0.map(|row| TileId(row / meta.tile_rows as u32));
+            let end = usize::from(dataset.tile_edge_bytes(tiles[1]) < dataset.tile_edge_bytes(tiles[0]));
+            by_tile.entry(tiles[end]).or_default().push((pair, end));
+        }
+        source.fetch(&Vec::from_iter(by_tile.keys().flat_map(|&it| Part::edges(meta, it))), &|| Ok(()))?;
+        let (mut shown, mut edges) = (HashSet::new(), TileEdges::default());
+        for (tile, pairs) in by_tile {
+            for direction in [Direction::Out, Direction::In] {
+                dataset.read_edges(tile, direction, &mut edges)?;
+                for &(pair @ (rows, pair_type), end) in &pairs {
+                    let is_reversed = (direction == Direction::Out) != (end == 0);
+                    let shows = |edge: usize| {
+                        let (own, of_pair) =
+                            (edges.types.get(edge).map_or(0, |&it| it.into()), pair_type as u32);
+                        likeness.shows(own, of_pair, is_reversed)
+                            && (!(is_reversed && self.is_ordered) || likeness.is_reverse_of(own, of_pair))
+                    };
+                    let span = edges.span((rows[end] - meta.tile_range(tile).start) as usize);
+                    shown.extend(
+                        span.filter(|&it| edges.neighbours[it] == rows[1 - end]).any(shows).then_some(pair),
+                    );
+                }
+            }
+        }
+        Ok(shown)
+    }
+}
+
+fn share(sample: &[Example], is_leak: impl Fn(&Example) -> bool) -> f64 {
+    sample.iter().filter(|it| is_leak(it)).count() as f64 / sample.len().max(1) as f64
 }
 
 /// For those of the `new` dataset's `rows` that were kept, their rows in the `old` one.

@@ -159,15 +159,17 @@ def test_a_new_graphs_types_go_by_name_and_its_own_links_are_left_out(lab):
         run.partners(of=0, new_graph=week(range(100, 450), 2, RELATIONS, pairs=False))
 
 
-def test_a_directed_decoder_refuses_a_new_graph_that_pairs_the_kinds_in_reverse(lab):
+def test_a_directed_decoder_refuses_a_graph_that_pairs_the_kinds_in_reverse(lab, bucket):  # noqa: F811
     graph, ends = six_tiles(types=0), np.stack([np.arange(0, 700, 7), np.arange(5, 705, 7)])
     old, same, turned = (
         lab.dataset(graph | {"train_edge_index": it}) for it in (ends, ends[:, 9:], ends[::-1])
     )
     run = lab.train(lab.job(old, model={"decoder": "distmult_reciprocal"}, training=SHORT))
     assert listed(lab, run, "--partners-of=0", "--new-graph", same)
-    refusal = lab.stratum("predict", run, "out", "--partners-of=1", "--new-graph", turned, code=2)
-    assert 'from the kind "1" to "0"' in refusal.stderr
+    shutil.copytree(turned, bucket / "turned")
+    for place in (turned, "s3://graphs/turned"):
+        ask = "predict", run, "out", "--partners-of=1", "--new-graph", place
+        assert 'from the kind "1" to "0"' in lab.stratum(*ask, code=2).stderr
     run = lab.train(lab.job(old, model={"decoder": "distmult"}, training=SHORT))
     expected = listed(lab, run, "--partners-of=1")
     assert listed(lab, run, "--partners-of=1", "--new-graph", turned) == expected

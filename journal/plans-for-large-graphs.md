@@ -51,6 +51,7 @@ Six real agents on three cores took the stand-in from the submitter, with 521,00
 - **Machines fetch during the search,** in a run's first plan. The search moves only a few percent of the tiles.
 - **Packed mirrors are read in blocks,** holes are skipped, and neighbouring records are written together (`graph/src/nearby.rs`). The file is as it was. A seeder still reads each row by itself.
 - **A large assignment goes through the first few machines.** This plan's is about 22 MB, which 128 machines would take from one link. That is computed, and the gain was not measured.
+  Such a machine first wrote a text for each asker, which on 1,000 machines would have been 31 at once under a cap of 2 GB. They now share one (`agent/src/passing_on.rs`).
 - **A start has a price:** 20 µs for each of a machine's mirrors and 1 µs for each hub, beyond 15 s. Those are estimates from 98 µs a mirror before the blocks, of which fetching runs on several threads.
 
 The large graph trained an epoch of one narrow layer on 16 emulated partitions with 7.6M listed mirrors, so the nodes found what the count had.

@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, Once};
-use std::time::{Duration, Instant};
 
-use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
 use stratum_base::{lock, say};
 use stratum_cluster::arithmetic::due_check;
 use stratum_cluster::assignment::{ASSIGNMENT_FILE, Assignment};
@@ -16,7 +15,7 @@ use stratum_cluster::process::background;
 use stratum_protocol::{AssignmentId, Time};
 
 use crate::context::AgentContext;
-use crate::{Input, arrival};
+use crate::{Input, arrival, passing_on};
 
 /// Those that are asked may be gone, and then take long to fail.
 const MOST_AT_ONCE: usize = 4;
@@ -133,11 +132,8 @@ fn with_assignment(
     own: AssignmentId,
     directory: Directory,
 ) -> Option<Discovered> {
-    let is_first = directory.is_heavy && own == AssignmentId::default();
-    let passed_on = is_first.then(|| from_a_senior(context, &directory)).flatten();
-    let answer =
-        passed_on.map_or_else(|| context.client.json(address, &Query::Assignment), |it| Ok(Some(it)));
-    let assignment: Option<Arc<Assignment>> = answer.ok()?;
+    let assignment: Option<Arc<Assignment>> =
+        passing_on::fetch(&context.client, &context.name, own, address, &directory).ok()?;
     if assignment.as_ref().is_some_and(|it| it.subject.lineage.excludes(lineage(context))) {
         static TOLD: Once = Once::new();
         let AgentContext { name, dir, .. } = context;
@@ -148,26 +144,6 @@ fn with_assignment(
     }
     let assignment = assignment.filter(|assignment| is_checked(context, assignment));
     Some(Discovered { directory, assignment })
-}
-
-/// The first few machines of the roster ask the submitter, and each of the others asks one of those, unless it is slow.
-fn from_a_senior(context: &AgentContext, directory: &Directory) -> Option<Arc<Assignment>> {
-    let machines = directory.roster.contacts();
-    let (seniors, place) = (machines.len().isqrt(), machines.keys().position(|it| *it == context.name)?);
-    let senior = machines.values().nth(place % seniors).filter(|_| place >= seniors)?.address;
-    let began = Instant::now();
-    let ask = |query: &Query, patience: Duration| {
-        context
-            .client
-            .bytes_unless(senior, query, Some(&(Arc::new(move || began.elapsed() > patience) as _)))
-            .ok()
-    };
-    while serde_json::from_slice::<Directory>(&ask(&Query::Directory, LATE)?).ok()?.assignment
-        != directory.assignment
-    {
-        (began.elapsed() < LATE).then(|| std::thread::sleep(POLL))?;
-    }
-    serde_json::from_slice(&ask(&Query::Assignment, SILENCE)?).ok()?
 }
 
 /// Whether this build is known to compute `assignment` as its issuer does. If not, the agent files it and ends, so that

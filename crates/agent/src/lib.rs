@@ -19,6 +19,7 @@ mod leader;
 mod nodes;
 mod notice;
 mod outbox;
+mod passing_on;
 pub mod planner;
 mod probe;
 mod run_log;

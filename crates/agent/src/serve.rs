@@ -9,6 +9,7 @@ use std::time::Instant;
 use stratum_base::lock;
 use stratum_base::progress::watched;
 use stratum_base::timeouts::{LATE, ONE_READ, SILENCE};
+use stratum_cluster::assignment::Assignment;
 use stratum_cluster::disk::store_at;
 use stratum_cluster::net::{
     Answer, Directory, Query, ShardFile, answer_from_store, bytes_answer, json_answer,
@@ -18,12 +19,16 @@ use stratum_protocol::Part;
 use stratum_protocol::agent::Wanted;
 
 use crate::context::AgentContext;
+use crate::passing_on::SharedText;
 
 pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
     match query {
         Query::To(machine, query) if machine == context.name => answer(context, *query),
         Query::To(machine, _) => Err(io::Error::other(format!("this is {}, not {machine}", context.name))),
-        Query::Assignment => json_answer(&context.assignment()),
+        Query::Assignment => {
+            static TEXT: SharedText<Assignment> = SharedText::new();
+            TEXT.answer(context.assignment())
+        }
         Query::Heartbeat => {
             let (is_held_up, mut heartbeat) = (context.turns.is_held_up(), lock(&context.heartbeat).clone());
             heartbeat.is_just_back |= is_held_up;

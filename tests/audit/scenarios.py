@@ -82,6 +82,9 @@ THRIFTY = {"dropout": 0.0, "plan": {"delta_coding": True}, "cluster": {"link_rat
 #: The same, and each rack adds up its partial sums before they leave it.
 RELAYED = THRIFTY | {"plan": {"delta_coding": True, "relays": True}}
 
+#: With over 24 partitions and memory to spare, this gives umpires and fewer heartbeats.
+UMPIRED = {"link_rate": "100Mbit/s"}
+
 BACKED_UP = {"training": {"backup": "backup"}}
 
 #: What lets a job take on more machines, and expect a gain of them on capped links.
@@ -171,6 +174,9 @@ SCENARIOS = {
         cap_bytes=2_000_000_000,
         tight=True,
         has_long_epochs=True,
+    ),
+    "umpired": Scenario(
+        25, 1, machines=5, spares=1, vertices=20_000, layers=3, width=32, cluster=UMPIRED
     ),
     "small": Scenario(3, 2, machines=3, vertices=2_000),
 }

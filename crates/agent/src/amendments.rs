@@ -27,6 +27,8 @@ pub struct Amendments {
     pub due: Option<(GenerationId, AmendmentId)>,
     /// Those that they may ask for, the latest last.
     known: Vec<(AmendmentId, Arc<Amendment>)>,
+    /// The plan with the latest. It is made before the offer, so that the nodes' pause need not wait for it.
+    ready: Option<(AmendmentId, Arc<Plan>)>,
 }
 
 impl Amendments {
@@ -38,6 +40,10 @@ impl Amendments {
     ) -> Result<Plan> {
         if id == AmendmentId::NONE {
             return Ok(plan.clone());
+        }
+        let ready = lock(&context.amendments).ready.clone();
+        if let Some((_, plan)) = ready.filter(|it| it.0 == id) {
+            return Ok(Plan::clone(&plan));
         }
         let found = lock(&context.amendments).known.iter().find(|it| it.0 == id).map(|it| it.1.clone());
         Ok(found
@@ -67,6 +73,9 @@ pub fn take(
         (*node, known.clone())
     };
     tiles::hold_more(context, &assignment, node, &Vec::from_iter(known.iter().map(|it| &*it.1)))?;
-    lock(&context.amendments).due = Some((generation, id));
+    lock(&context.amendments).ready = None;
+    let ready = (id, Amendments::plan(context, &assignment, id)?.into());
+    let mut state = lock(&context.amendments);
+    (state.ready, state.due) = (Some(ready), Some((generation, id)));
     Ok(())
 }

@@ -276,6 +276,12 @@ pub fn simulate_saving_every(
     deal(Setup { save_every, seed, bug, trace, ..Setup::default() })
 }
 
+/// Like [`simulate`], for a run that spends much of its time moving tiles.
+pub fn simulate_moves(seed: u64, bug: Option<Bug>, trace: bool) -> Result<u64, String> {
+    let move_pause = Duration::from_millis([300, 1500, 4000][seed as usize / 12 % 3]);
+    deal(Setup { move_pause, seed, bug, trace, ..Setup::default() })
+}
+
 pub(crate) fn deal(base @ Setup { seed, save_every, .. }: Setup) -> Result<u64, String> {
     const ROUNDS: usize = 4;
     let (machines, spares) = (2 + seed as usize % 4, seed as usize / 4 % 3);

@@ -27,7 +27,7 @@ mod world;
 
 pub use commands::simulate_commands;
 pub use detached::simulate_detached;
-pub use faults::{Fault, simulate, simulate_saving_every};
+pub use faults::{Fault, simulate, simulate_moves, simulate_saving_every};
 pub use lasting::simulate_lasting;
 pub use market::simulate_market;
 pub use notices::simulate_notices;

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use clap::Parser;
 use rayon::prelude::*;
 use stratum_simulation::{
-    Bug, simulate, simulate_commands, simulate_detached, simulate_lasting, simulate_market, simulate_notices,
-    simulate_spread,
+    Bug, simulate, simulate_commands, simulate_detached, simulate_lasting, simulate_market, simulate_moves,
+    simulate_notices, simulate_spread,
 };
 
 /// Runs Stratum's saving and recovery through seeded schedules of faults.
@@ -39,6 +39,9 @@ struct Args {
     /// Take machines and whole racks, with notice and without, from a run that has spares.
     #[arg(long, conflicts_with_all = ["lasting", "commands", "detached", "notices", "spread"])]
     market: bool,
+    /// Deal faults to a run that keeps moving tiles.
+    #[arg(long, conflicts_with_all = ["lasting", "commands", "detached", "notices", "spread", "market"])]
+    moves: bool,
     /// Plant a bug.
     #[arg(long)]
     bug: Option<Bug>,
@@ -54,6 +57,7 @@ fn main() -> ExitCode {
         _ if args.notices => simulate_notices,
         _ if args.spread => simulate_spread,
         _ if args.market => simulate_market,
+        _ if args.moves => simulate_moves,
         _ => simulate,
     };
     let outcomes: Vec<_> =

@@ -18,6 +18,9 @@ use crate::world::{STAGES, STEP, World};
 /// How many finished epochs the nodes may be ahead of the last released one.
 const UNSAVED_EPOCHS: u64 = 4;
 
+/// See [`Setup::move_pause`](crate::Setup::move_pause).
+const SAVES_A_MOVE: u64 = 3;
+
 /// The job's one history.
 pub fn weights_at(epoch: Epoch) -> u64 {
     (0..epoch).fold(1, |weights, _| step(weights))
@@ -37,6 +40,9 @@ pub struct Node {
     pub answered: Roll,
     /// The last generation that it left, which its peers learn from their connections.
     pub left: GenerationId,
+    /// The generation in which its tiles last moved, unless it has its planned ones, and how long it has yet to load rows.
+    pub moved_in: Option<GenerationId>,
+    pub loading: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -79,6 +85,9 @@ impl World {
         let runs = self.hosts.iter().flat_map(|host| host.nodes()).flat_map(|(_, node)| &node.run);
         let is_deadlocked =
             runs.filter(|run| Some(run.generation) == generation).any(|run| run.is_deadlocked);
+        let is_any_loading = self.hosts.iter().flat_map(|host| host.nodes()).any(|(_, node)| {
+            !node.loading.is_zero() && node.run.as_ref().map(|run| run.generation) == generation
+        });
         let Host { up: Some(up), tiles_hang, .. } = &mut self.hosts[host] else { return Vec::new() };
         let Some(node) = up.nodes.get_mut(&id).filter(|node| !node.is_frozen) else { return Vec::new() };
         if *tiles_hang && !node.is_loaded {
@@ -87,8 +96,16 @@ impl World {
         if !std::mem::replace(&mut node.is_loaded, true) {
             return vec![NodeEvent::Ready(SocketAddr::from(([10, 0, 0, host as u8], id.0 as u16)))];
         }
+        // A node finishes a move whatever becomes of its generation, and goes back to the plan in the next.
+        if node.loading.is_zero()
+            && node.moved_in.take_if(|it| generation.is_some_and(|now| now != *it)).is_some()
+        {
+            node.loading = self.setup.move_pause;
+        }
+        let pace = if node.loading.is_zero() { Pace::Waiting } else { Pace::Moving };
+        node.loading = node.loading.saturating_sub(STEP);
         let (Some(run), Some(generation)) = (&mut node.run, generation) else {
-            return vec![NodeEvent::Alive(Pace::Waiting)];
+            return vec![NodeEvent::Alive(pace)];
         };
         if has_peer_left {
             node.leave();
@@ -101,7 +118,12 @@ impl World {
             node.answered = node.roll;
             events.push(NodeEvent::Present(node.roll));
         }
+        if pace == Pace::Moving {
+            events.push(NodeEvent::Alive(pace));
+            return events;
+        }
         if is_deadlocked
+            || is_any_loading && run.worked.is_zero()
             || heard.len() < node_count
             || run.epoch >= run.released + UNSAVED_EPOCHS * save_every
         {
@@ -117,6 +139,9 @@ impl World {
         } else if run.worked >= epoch_length {
             let weights = (0..save_every).fold(run.weights, |weights, _| step(weights));
             (run.epoch, run.weights, run.worked) = (run.epoch + save_every, weights, Duration::ZERO);
+            if !self.setup.move_pause.is_zero() && run.epoch % (SAVES_A_MOVE * save_every) == 0 {
+                (node.moved_in, node.loading) = (Some(generation), self.setup.move_pause);
+            }
             let partitions = (node_count / STAGES as usize) as u8;
             let piece = match ((id.0 / STAGES) as u8, id.0 % STAGES) {
                 _ if !self.setup.has_embeddings => Some(WHOLE),

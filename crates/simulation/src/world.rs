@@ -57,6 +57,8 @@ pub struct Setup {
     pub rescored: Option<Epoch>,
     /// How long the nodes take from one saved epoch to the next.
     pub epoch: Duration,
+    /// How long the nodes load rows when tiles move, which is after every third saved epoch. Zero for no moves.
+    pub move_pause: Duration,
     /// The job's `save_every`.
     pub save_every: u64,
     /// Whether a request may reach etcd long after its caller has given up.
@@ -88,6 +90,7 @@ impl Default for Setup {
             best: None,
             rescored: None,
             epoch: HEARTBEAT,
+            move_pause: Duration::ZERO,
             save_every: 1,
             has_late_requests: false,
             has_prompt_disks: false,
@@ -331,7 +334,7 @@ impl World {
         }
         self.check_nothing_saved_is_lost()?;
         self.check_stalls_are_told()?;
-        self.checker.check_time(self.now, self.setup.epoch)
+        self.checker.check_time(self.now, self.setup.epoch + self.setup.move_pause)
     }
 
     /// Like the real sender: only the newest message counts, and one that has not changed is repeated as a heartbeat.

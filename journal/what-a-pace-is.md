@@ -74,7 +74,7 @@ These are milliseconds of processor time in the mean node, with 128 partitions o
 |---|---|---|---|---|
 | 24 | 34 | 68 | 44 | 22 |
 
-The agent also thinned all mirrors meanwhile, which takes 30 to 90 ms for half as many. It could do that before the offer. The pause is the slowest machine's, which runs at a third of the speed, and includes touching the matrices.
+The agent also thinned all mirrors meanwhile, which takes 30 to 90 ms for half as many. It now does that before the offer. The pause is the slowest machine's, which runs at a third of the speed, and includes touching the matrices.
 So we expect it to stay above 0.5 s on 128 machines. To get below that, a node must keep its mirrors' rows and its matrices through a move, and the budget has no room for those beside the loading.
 
 ## A plan for 105 of 127 machines

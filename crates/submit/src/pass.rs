@@ -281,7 +281,7 @@ impl Session<'_> {
             match self.ending.clone() {
                 // The run's folder may have a good copy of what the machines have just found to be bad.
                 Some(Event::Failed(stall))
-                    if stall.cause == Cause::Corrupt && self.restore(&pass.spec)? =>
+                    if stall.cause == Cause::Corrupt && self.restore_lost(&pass.spec)? =>
                 {
                     self.issue(pass.clone())?
                 }

@@ -26,8 +26,8 @@ use stratum_protocol::agent::{Inheritance, Wanted};
 use stratum_protocol::backup::asked_for;
 use stratum_protocol::store::is_verdict;
 use stratum_protocol::{
-    AssignmentId, Cause, Epoch, Goal, Machine, Pieces, Record, Remedy, RunSpec, Share, Source, Stall, Time,
-    listed,
+    AssignmentId, Cause, Epoch, Goal, Machine, Phase, Pieces, Record, Remedy, RunSpec, Share, Source, Stall,
+    Time, listed,
 };
 
 use crate::bequest::Bequest;
@@ -130,7 +130,18 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// The same at any time. Returns whether the epoch to start from has come from the folder since the last start.
+    /// The same once the machines have failed for lack of an epoch. Returns whether it has come from the folder since the
+    /// last start.
+    pub fn restore_lost(&mut self, spec: &RunSpec) -> Result<bool> {
+        // A machine tells the coordinator of a bad copy first. Until it has heard the verdict, its status may still list that.
+        let is_fresh = |it: &Status| it.heartbeat.run.as_ref().is_some_and(|run| run.phase == Phase::Failed);
+        self.linger(SILENCE, |session| {
+            session.statuses.values().all(is_fresh) || session.user.has_interrupted()
+        })?;
+        self.restore(spec)
+    }
+
+    /// The same at any time.
     pub fn restore(&mut self, spec: &RunSpec) -> Result<bool> {
         let restorer = &mut self.restorer;
         (restorer.starting, restorer.has_run) = (Some(spec.clone()), true);
@@ -170,7 +181,7 @@ impl Session<'_> {
     /// Starts again if the epoch that the machines have lost can be had from the run's folder, and tells whether so.
     pub fn go_on_from_folder(&mut self) -> Result<bool> {
         let mut again = self.as_placed();
-        let is_restored = self.restore(&again.spec)?;
+        let is_restored = self.restore_lost(&again.spec)?;
         if is_restored {
             self.name_others(&mut again);
             self.issue(again)?;

@@ -93,6 +93,27 @@ fn an_epoch_that_loses_its_copies_on_the_way_to_being_saved_is_fetched_again() -
     Ok(())
 }
 
+/// It has left the outboxes before the next is finished, and its copies rot while etcd refuses to publish it.
+#[test]
+fn the_next_epoch_is_published_in_place_of_one_that_is_lost_on_the_way() -> Outcome {
+    for seed in 0..4 {
+        let mut world = training(Setup { seed, ..slow(3, 0) })?;
+        while world.committed() == 8 {
+            world.run(seconds(0.1))?;
+        }
+        world.strike(EtcdFull);
+        world.run(seconds(6.0))?;
+        assert_eq!(world.declared(), 8);
+        world.holders(9).into_iter().for_each(|host| world.spoil(host, 9));
+        world.spoil_all_local(9);
+        world.run(seconds(12.0))?;
+        world.heal(EtcdFull);
+        goes_on(&mut world)?;
+        assert_eq!(world.starts(), 1);
+    }
+    Ok(())
+}
+
 #[test]
 fn power_may_fail_at_any_step_of_storing_and_removing() -> Outcome {
     for changes in 1..80 {

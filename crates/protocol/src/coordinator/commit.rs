@@ -33,7 +33,12 @@ impl Coordinator {
         self.fresh = self.fresh.split_off(&(self.released() + 1));
         let (mut records, mut has_gap) = (Vec::<Record>::new(), false);
         // Older copies go only once the confirmed epoch is published, so what the nodes make meanwhile stays in the outboxes.
-        let has_room_to = if self.awaits_publication() { self.acked_when_confirmed } else { Epoch::MAX };
+        // If it is lost, the next is published in its place.
+        let has_room_to = match self.confirmed.0 {
+            _ if !self.awaits_publication() => Epoch::MAX,
+            epoch if self.is_lost(epoch) => self.acked_when_confirmed.max(training.cadence.next_saved(epoch)),
+            _ => self.acked_when_confirmed,
+        };
         for &epoch in self.acked_epochs().range(..=has_room_to) {
             let Some((shards, facts)) = self.shards_of(epoch) else { break };
             // Any more than one for each stage are rows of learned embeddings.
@@ -155,11 +160,13 @@ impl Coordinator {
             && self.is_durable(base)
             && self.recorders(base).all(|it| self.domains.are_apart(&it)))
         .then_some(base);
-        // One that was confirmed, has left the outboxes and has then lost all its copies cannot come back, so it holds up no other.
-        let heartbeats = self.run.placement.iter().filter_map(|machine| self.current(machine));
-        let released = heartbeats.map(|heartbeat| heartbeat.released).max().unwrap_or(0);
-        let undeclared = undeclared.filter(|&epoch| epoch > released || self.is_at_hand(epoch));
-        undeclared.take_while(is_recorded).last().or(base).unwrap_or(0)
+        undeclared.filter(|&epoch| !self.is_lost(epoch)).take_while(is_recorded).last().or(base).unwrap_or(0)
+    }
+
+    /// Whether `epoch` was confirmed, has left the outboxes and has then lost all its copies. It cannot come back, so it holds up no other.
+    fn is_lost(&self, epoch: Epoch) -> bool {
+        let mut heartbeats = self.run.placement.iter().filter_map(|machine| self.current(machine));
+        heartbeats.any(|heartbeat| heartbeat.released >= epoch) && !self.is_at_hand(epoch)
     }
 
     /// For each piece of `epoch`, the machines that have synced both it and the record.

@@ -68,6 +68,21 @@ fn with_no_spare_the_stall_says_what_to_do_and_the_run_does_not_fail() -> Outcom
     Ok(())
 }
 
+/// What strikes two of three machines makes neither unreliable, so only the count of kills could cost a slot.
+#[test]
+fn kills_between_which_epochs_are_saved_cost_no_slot() -> Outcome {
+    for seed in 0..6 {
+        let mut world = training(Setup { machines: 3, spares: 1, seed, ..Setup::default() })?;
+        for _ in 0..20 {
+            [1, 2].into_iter().for_each(|host| world.strike(KillNode(host)));
+            world.run(LATE)?;
+            world.run_to_epoch(world.saved() + 1)?;
+        }
+        assert_eq!((world.placed(), world.status()), (vec![0, 1, 2], None), "seed {seed}");
+    }
+    Ok(())
+}
+
 #[test]
 fn kills_between_which_epochs_are_saved_cost_no_slot_until_they_have_cost_a_whole_wait() -> Outcome {
     // These last twice as long as a machine that keeps dying is waited for. A few more cost enough to make it unreliable.
@@ -84,7 +99,9 @@ fn kills_between_which_epochs_are_saved_cost_no_slot_until_they_have_cost_a_whol
                 "seed {seed}, after {kills} kills"
             );
         }
-        assert_eq!(world.status(), None, "seed {seed}");
+        let is_unreliable = world.transcript().concat().contains("machine m2 keeps freezing or dying");
+        let placed = vec![0, 1, if is_unreliable { 3 } else { 2 }];
+        assert_eq!((world.placed(), world.status()), (placed, None), "seed {seed}");
     }
     Ok(())
 }

@@ -57,6 +57,12 @@ impl Local {
         }
     }
 
+    /// Whether any that were good are being read through.
+    pub fn is_scrubbing(&self) -> bool {
+        let was_good = |epoch| matches!(self.states.get(epoch), Some(LocalState::Good(_)));
+        self.busy.keys().any(was_good)
+    }
+
     /// The size of those that are good.
     pub fn good_bytes(&self) -> u64 {
         let bytes = |state: &LocalState| match state {

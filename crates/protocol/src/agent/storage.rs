@@ -14,8 +14,14 @@ use super::{Inheritance, Work};
 use crate::store::{Contents, LocalShards, LocalState, Manifest};
 use crate::{CommitLog, Directive, Epoch, GenerationId, Machine, Phase, Record, Share, Source, Stored, Time};
 
-/// The scrubber reads checkpoints at this mean rate at most, and the commit log likewise. See journal/scrubbing.md.
+/// The scrubber reads the commit log at this mean rate, and checkpoints too if a round then takes no more than [`SCRUB_ROUND`].
 const SCRUB_BYTES_PER_SECOND: f64 = 2e6;
+
+/// Beyond this it reads faster, so that rot in large or many copies does not stay unseen for hours. See journal/scrubbing.md.
+const SCRUB_ROUND: Duration = Duration::from_secs(120);
+
+/// Even then it rests this many times as long as it reads.
+const REST_PER_READ: u32 = 19;
 
 /// Opening a copy's files costs about as much as reading this.
 const LEAST_READ_BYTES: u64 = 200_000;
@@ -139,9 +145,9 @@ pub(super) struct Storage {
     unfetched: BTreeMap<Epoch, (Time, String)>,
     /// The copies that have been read through since the nodes last ran, and their numbers of shards.
     checked: BTreeMap<Epoch, usize>,
-    /// The copy that the scrubber has got to, whether it has yet to rest after it, and when it goes on.
+    /// The copy that the scrubber has got to, or `Epoch::MAX` for the local shards, when it began to read, and when it goes on.
     scrubbing: Epoch,
-    owes_rest: bool,
+    scrub_began: Option<Time>,
     scrub_at: Time,
     /// The size of the last copy that was read through. A bad one is taken to be as large.
     checked_bytes: u64,
@@ -192,7 +198,7 @@ impl Storage {
             unfetched,
             checked,
             scrubbing: Epoch::MAX,
-            owes_rest: false,
+            scrub_began: None,
             scrub_at: now + SCRUB_REST,
             checked_bytes: 0,
             scrub_records_at: now,
@@ -420,26 +426,32 @@ impl Storage {
     /// Reads everything back in turn, so that rot is found while there is still a good copy to repair it from.
     /// That includes the bad copies, as it may have been the reading that was bad.
     fn scrub(&mut self, now: Time, peers: &[Machine], work: &mut Vec<Work>) {
-        if self.busy.contains(&self.scrubbing) || now < self.scrub_at {
+        let is_at_local = self.scrubbing == Epoch::MAX;
+        if self.busy.contains(&self.scrubbing) || (is_at_local && self.local.is_scrubbing()) {
             return;
         }
-        // The rest goes by bytes, and not by the time that they took, which a pause of the machine would stretch.
         let rest_for = |bytes: u64| Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_SECOND);
-        if std::mem::take(&mut self.owes_rest) {
-            self.scrub_at = now + rest_for(self.checked_bytes.max(LEAST_READ_BYTES));
+        if let Some(began) = self.scrub_began.take() {
+            let bytes =
+                if is_at_local { self.local.good_bytes() } else { self.checked_bytes.max(LEAST_READ_BYTES) };
+            let in_haste = (SCRUB_ROUND / (self.copies.len() as u32 + 1)).max(REST_PER_READ * (now - began));
+            // A pause of the machine stretches the reading's time, but never the rest beyond what its bytes take.
+            self.scrub_at = self.scrub_at.max(now + rest_for(bytes).min(in_haste));
+        }
+        if now < self.scrub_at {
             return;
         }
+        self.scrub_began = Some(now);
         let good = self.copies.range(..self.scrubbing).next_back().map(|(epoch, _)| epoch);
         let others =
             [&self.damaged, &self.unreadable].map(|epochs| epochs.range(..self.scrubbing).next_back());
         match others.into_iter().fold(good, Option::max) {
             Some(&epoch) => {
-                (self.scrubbing, self.owes_rest) = (epoch, true);
+                self.scrubbing = epoch;
                 self.begin(now, epoch, DiskWork::Check(epoch), work);
             }
             None => {
-                let rest = SCRUB_REST.max(rest_for(self.local.good_bytes()));
-                (self.scrubbing, self.scrub_at) = (Epoch::MAX, now + rest);
+                (self.scrubbing, self.scrub_at) = (Epoch::MAX, now + SCRUB_REST);
                 if now >= self.scrub_records_at {
                     self.scrub_records_at = now + rest_for(self.commit_log().next_epoch() * RECORD_BYTES);
                     work.extend(self.log.check(peers).map(Work::Disk));
@@ -642,35 +654,57 @@ fn a_spare_is_probed_for_all_the_copies_that_it_has_refused_together() {
     assert!(work.iter().any(|it| matches!(it, Work::Disk(DiskWork::Probe(2, 100)))));
 }
 
-#[test]
-fn the_scrubber_keeps_to_its_rate_and_reads_small_checkpoints_every_30_s() {
+/// Scrubs so many `copies` and the latest's local shards for an hour, on a disk that reads 1 GB/s.
+/// Returns the mean bytes a second, and the longest round.
+#[cfg(test)]
+fn scrub_for_an_hour(copies: u64, bytes: u64) -> (u64, Duration) {
     use crate::store::Checksum;
 
-    const HOUR: u32 = 3600;
-    for bytes in [1_000, 10_000_000, 1_000_000_000] {
-        let shards = vec![Checksum { bytes, crc32: 0 }];
-        let local = |epoch| LocalState::Good(LocalShards::among(epoch, &shards, [0]));
-        // The three latest epochs and the best, and the latest's local shards.
-        let copies = BTreeMap::from([2, 7, 8, 9].map(|epoch| (epoch, String::new())));
-        let contents = Contents { copies, local: [(9, local(9))].into(), ..Contents::default() };
-        let (mut storage, mut reads) = (Storage::new(Time::ZERO, "a".into(), contents), Vec::new());
-        for now in (0..10 * HOUR).map(|tick| Time::ZERO + tick * Duration::from_millis(100)) {
-            let mut work = Vec::new();
-            storage.scrub(now, &[], &mut work);
-            for task in work {
-                let event = match task {
-                    Work::Disk(DiskWork::Check(epoch)) => {
-                        DiskEvent::Checked(Manifest { epoch, shards: shards.clone(), ..Manifest::default() })
-                    }
-                    Work::Disk(DiskWork::CheckLocal(epoch)) => DiskEvent::Local(epoch, Some(local(epoch))),
-                    _ => continue,
-                };
-                reads.push(now);
-                storage.on(now, event);
-            }
+    const HOUR: Duration = Duration::from_secs(3600);
+    let shards = vec![Checksum { bytes, crc32: 0 }];
+    let local = |epoch| LocalState::Good(LocalShards::among(epoch, &shards, [0]));
+    let contents = Contents {
+        copies: (1..=copies).map(|epoch| (epoch, String::new())).collect(),
+        local: [(copies, local(copies))].into(),
+        ..Contents::default()
+    };
+    let (mut storage, mut reads) = (Storage::new(Time::ZERO, "a".into(), contents), Vec::new());
+    let mut now = Time::ZERO;
+    while now < Time::ZERO + HOUR {
+        let mut work = Vec::new();
+        storage.scrub(now, &[], &mut work);
+        now += if work.is_empty() { Duration::from_millis(100) } else { Duration::from_nanos(bytes) };
+        for task in work {
+            let event = match task {
+                Work::Disk(DiskWork::Check(epoch)) => {
+                    DiskEvent::Checked(Manifest { epoch, shards: shards.clone(), ..Manifest::default() })
+                }
+                Work::Disk(DiskWork::CheckLocal(epoch)) => DiskEvent::Local(epoch, Some(local(epoch))),
+                _ => continue,
+            };
+            reads.push(now);
+            storage.on(now, event);
         }
-        assert!((reads.len() as u64 - 1) * bytes <= 2_000_000 * u64::from(HOUR), "{bytes}");
-        let longest_round = reads.windows(6).map(|it| it[5] - it[0]).max().expect("it goes round");
-        assert!(longest_round <= Duration::from_secs(30.max(bytes / 399_000)), "{bytes}: {longest_round:?}");
+    }
+    let rounds = reads.iter().zip(reads.iter().skip(copies as usize + 1)).map(|(&from, &to)| to - from);
+    ((reads.len() as u64 - 1) * bytes / HOUR.as_secs(), rounds.max().unwrap_or(HOUR))
+}
+
+#[test]
+fn the_scrubber_keeps_to_its_rate_and_reads_small_checkpoints_every_30_s() {
+    for (bytes, seconds) in [(1_000, 30), (10_000_000, 30), (25_000_000, 63)] {
+        // The three latest epochs and the best.
+        let (rate, round) = scrub_for_an_hour(4, bytes);
+        assert!(rate <= 2_000_000 && round <= Duration::from_secs(seconds), "{bytes}: {rate}, {round:?}");
+    }
+}
+
+#[test]
+fn large_or_many_checkpoints_take_two_minutes_or_a_twentieth_of_the_disks_time() {
+    for (copies, bytes, seconds) in
+        [(4, 1_000_000_000, 126), (4, 10_000_000_000, 1001), (999, 25_000_000, 530)]
+    {
+        let (rate, round) = scrub_for_an_hour(copies, bytes);
+        assert!(rate <= 50_000_000 && round <= Duration::from_secs(seconds), "{bytes}: {rate}, {round:?}");
     }
 }

@@ -129,7 +129,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [spread-epochs](spread-epochs.md): learned embeddings are saved by their owners and a partner, and copies lie in two racks.
 - [copies-on-every-machine](copies-on-every-machine.md): every machine keeps its own nodes' shards, so an epoch outlives its two holders.
 - [checkpoints](checkpoints.md): streaming checkpoints in pieces, and their mirror under Slurm.
-- [scrubbing](scrubbing.md): reading copies back at a fixed rate, and the stall that this uncovered.
+- [scrubbing](scrubbing.md): how fast copies are read back, and the stall that this uncovered.
 - [goodput](goodput.md): what notices, lost machines and lost racks cost, and spares that load meanwhile.
 - [coming-and-going](coming-and-going.md): planning for survivors during the wait, amending the plan, late machines, and machines that keep failing.
 - [notices](notices.md): handing checkpoints and votes over before a machine is taken away.

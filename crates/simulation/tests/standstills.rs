@@ -86,6 +86,19 @@ fn writes_that_etcd_refuses_are_told_while_the_nodes_still_run_ahead() -> Outcom
     Ok(())
 }
 
+/// A known issue. Refusals do not add up with the silences before them.
+#[test]
+#[should_panic(expected = "no stall told")]
+fn writes_that_etcd_refuses_after_a_short_silence_are_told_in_time() {
+    for tenths in 0..20 {
+        let mut world = training(Setup { epoch: TEN_SECONDS / 5, ..Setup::default() }).unwrap();
+        world.run(TEN_SECONDS / 100 * tenths).unwrap();
+        world.suffer(EtcdFull, TEN_SECONDS * 3 / 10).unwrap();
+        world.suffer(Unplug(1), TEN_SECONDS * 3 / 10).unwrap();
+        world.suffer(EtcdFull, TEN_SECONDS).unwrap();
+    }
+}
+
 #[test]
 fn a_spare_that_keeps_restarting_hides_no_standstill() -> Outcome {
     let mut world = training(Setup { spares: 1, ..Setup::default() })?;

@@ -125,10 +125,10 @@ def main() -> None:
     parser.add_argument("--mixing", type=float, default=0.03)
     parser.add_argument("--parts", type=int, default=8, help="of each table, from each host")
     add_job_options(parser)
-    settings = [("training", "precision", "int8"), ("training", "trace", True)]
+    settings = [("training", "trace", True)]
     settings += [("plan", "stages", 1), ("plan", "replan", False)]
     settings += [("cluster", "memory", "26GB"), ("cluster", "disk", "0GB")]
-    parser.set_defaults(layers=48, width=16, epochs=2, set=settings)
+    parser.set_defaults(layers=48, width=8, epochs=2, set=settings)
     options = parser.parse_args()
     options.tables, options.dataset = f"{options.bucket}/tables", f"{options.bucket}/large"
 

@@ -28,8 +28,9 @@ IMPORT = {
     "ordering communities": "sorting edges",
     "sorting and writing edges": "summing up",
     "the summary and the tables": "joining",
-    "joining files in the bucket": "copying|no more work",
 }
+#: Workers do not say when they have ended these.
+BY_THE_LEADER = {"joining files in the bucket": "copying", "ids and manifest": "made in"}
 
 
 class Host:
@@ -37,6 +38,10 @@ class Host:
         self.folder = folder
         lines = (folder / "load.jsonl").read_text().split("\n")[:-1]
         self.times, *self.columns = np.array([json.loads(it) for it in lines]).T
+        # After `--only`, Stratum's seconds count from 0 again, and the earlier ones as others'.
+        for at in np.flatnonzero(np.diff(sum(self.columns[:3])) < -1):
+            for column in self.columns[:4]:
+                column[at + 1 :] -= column[at + 1] - column[at]
 
     def said(self, log: str, pattern: str) -> float:
         """When a command first said that, or infinity."""
@@ -76,8 +81,10 @@ def print_import(hosts: list[Host]) -> None:
     begin = began = leader.said("import", "began")
     for at, name in enumerate(IMPORT):
         # Whoever comes late does not name the steps that are done.
-        ends = {host: host.said("import", "|".join(starts[at:])) for host in hosts}
-        begin = print_phase(name, hosts, begin, ends)
+        later = "|".join([*starts[at:], "exit code"])
+        begin = print_phase(name, hosts, begin, {it: it.said("import", later) for it in hosts})
+    for name, said in BY_THE_LEADER.items():
+        begin = print_phase(name, hosts, begin, {leader: leader.said("import", said)})
     print_phase("the import", hosts, began, {leader: leader.said("import", "made in")})
 
 

@@ -3,7 +3,8 @@
 **Decision.** The loops of gathers, chains and the packer were read as the compiler had made them, and what they did not need was taken out. Other partitions' sums for a wide total now go to a narrow part of it.
 No bit changes, no guard is weaker, and frames have the same size.
 
-**The goal of 1.35 times b704d41e on one host is not met.** At 6 layers 78da0534 took 8.84, 8.50 and 8.87 s an epoch, and b704d41e 8.34, 8.37 and 8.44. These changes win about that 6% back, and 7% with delta coding.
+**The main job on one host is 1.05 times as fast as b704d41e, where the goal was 1.35.** In turns on a quiet EPYC of 32 cores, its second epoch took 46.4, 43.0 and 40.6 s at 3f6bfa58, and 50.1, 45.1 and 43.4 s at b704d41e.
+The host grew faster all along, which favours whichever ran second, so the true gain may be nearer to none. All six runs have the hash 96d8e6bf. Before these changes, at 6 layers, 78da0534 took 6% longer than b704d41e.
 
 ## What the changes gain
 
@@ -91,6 +92,36 @@ One run of an earlier build had taken 86 s for its first epoch, and 60 for later
 | 11 | 8 | 56.4, 83.1, 67.6, 68.8, 58.2, 60.4, 68.1, 59.6 | 56.9, 73.8, 68.6, 70.6, 56.2, 67.8, 58.1, 56.5 | 173 to 183; 162 to 185 |
 
 The means are 0.97 and 1.03 times the second's. From the last node's start to the first save takes at most 2 s more than that epoch. So nothing was changed. What comes before the nodes start is [another matter](start-up.md).
+
+## Where the time goes
+
+This is the middle run of 3f6bfa58, as 11 x 4, by `benchmarks/where_time_goes.py DATASET --epochs 2`. [Another page](where-the-time-goes.md#how-it-was-counted) says how it counts.
+**The epoch takes 5.0 times its limit of 8.6 s,** which is 23.5 TFLOP at the host's 2.73 TFLOP/s. Shares are percentages of the machines' time up to the 90%.
+
+| phase, by layers | half had finished, s | 90% | the last | long tail | computing | sending | disk | waiting for a core | asleep |
+|---|---|---|---|---|---|---|---|---|---|
+| start, once | 4.84 | 4.85 | 4.86 | 0.01 | | | | | |
+| forward 0-8 | 4.63 | 4.65 | 4.66 | 0.01 | 67 | 17 | 0 | 7 | 8 |
+| forward 9-16 | 4.48 | 4.51 | 4.52 | 0.01 | 65 | 20 | 0 | 7 | 8 |
+| forward 17-24 | 4.88 | 4.92 | 4.93 | 0.01 | 63 | 21 | 0 | 8 | 9 |
+| forward 25-33 | 4.72 | 4.73 | 4.73 | 0.00 | 64 | 20 | 0 | 7 | 9 |
+| backward 25-33 | 5.77 | 5.77 | 5.78 | 0.00 | 71 | 15 | 0 | 7 | 7 |
+| backward 17-24 | 6.36 | 6.37 | 6.37 | 0.00 | 70 | 16 | 0 | 8 | 5 |
+| backward 9-16 | 6.39 | 6.40 | 6.40 | 0.00 | 70 | 15 | 0 | 8 | 7 |
+| backward 0-8 | 5.72 | 5.73 | 5.73 | 0.00 | 74 | 12 | 0 | 7 | 7 |
+| reduction and step | 0.03 | 0.03 | 0.03 | 0.00 | | | | | |
+| **an epoch** | 42.98 | 43.11 | **43.14** | 0.03 | 68 | 17 | 0 | 7 | 7 |
+| the same at b704d41e | 45.03 | 45.19 | 45.27 | 0.08 | 65 | 15 | 0 | 6 | 14 |
+
+Nodes waited for peers 9% of the time, and for hand-offs 1%. In the nine phases, the last machine was last for waiting four times, for slower cores three times, and once each for more work and for lack of a core.
+A typical exchange took 604 ms and the slowest 1% 862, and `stratum status` took 43 and 106.
+
+| core-seconds an epoch | gathers | products | idle | TCP | packing | entry-wise | the nodes' other work | other processes |
+|---|---|---|---|---|---|---|---|---|
+| b704d41e | 415 | 352 | 209 | 114 | 112 | 97 | 106 | 38 |
+| 3f6bfa58 | 452 | 338 | 125 | 120 | 118 | 79 | 105 | 35 |
+
+Idle time has fallen by two fifths, and the gathers have taken up nearly half of that, as more threads now share the memory bus.
 
 ## What stands in the way
 

@@ -24,8 +24,18 @@ Hardware threads count as what they are in two places, by one function: the plan
 
 ## One node on 32 threads
 
-The goal is 85% of the efficiency that it has on 8. It was [55%](against-the-release.md#one-node-from-1-to-32-cores) when last timed, and has not been timed since, for lack of a quiet host.
+The goal is 85% of the efficiency that it has on 8. **It is missed, at 60%.** An earlier build had [55%](against-the-release.md#one-node-from-1-to-32-cores) with one layer.
 `benchmarks/threads.py` times it beside four nodes of 8 threads that share only the hardware, which tells the host's limit from the engine's.
+
+These are three runs of 2ea935ad in the quick profile, with `--layers 2` on the stand-in, on an otherwise idle virtual machine with 32 cores of an AMD EPYC.
+
+| seconds an epoch on 8 threads | on 32 | on 8, beside three such nodes | efficiency | the host's own |
+|---|---|---|---|---|
+| 4.99 | 2.13 | 7.09 | 59% | 70% |
+| 5.11 | 2.13 | 8.03 | 60% | 64% |
+| 5.08 | 2.06 | 7.64 | 62% | 66% |
+
+Four nodes that share nothing but the hardware reach only 64% to 70%, and one node has 83% to 94% of that. So on this host the goal takes less use of what the cores share, such as memory, and no better scheduling of threads would reach it.
 
 ## Libraries
 

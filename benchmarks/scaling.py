@@ -159,7 +159,7 @@ def main() -> None:
     draw(found)
 
     page, readme = ROOT / "docs/scaling.md", ROOT / "README.md"
-    page.write_text(rewritten(page, r"^\| machines \|.*\n(\|.*\n)*", table(found)))
+    page.write_text(rewritten(page, r"^\| machines \| precision \|.*\n(\|.*\n)*", table(found)))
     rows = "".join(
         f"| {machines} shared virtual machines of 4 cores | {time_and_range(runs)} "
         f"| [`benchmarks/on_machines.py`](docs/scaling.md), mean of its runs |\n"

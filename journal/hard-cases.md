@@ -10,7 +10,7 @@
 | 32 x 32 nodes at staleness 7, a quarter of the graph | about 13 | 5.7 | the planner is off by over 2 times; the whole graph does not fit |
 | 32 x 32 nodes at staleness 7, a small graph, through faults | 2.1 | 0.4 | each start costs 12 to 18 s to fill the pipeline, **which fails one check of the audit** |
 
-Each case ran once, on 01199b76 with the quick profile. The machines were virtual, with 4 AMD EPYC cores and 16 GB, and their traffic passed through tunnels that use those cores.
+Each case ran once, on 97977b51 and the two fixes of stalls (7f980bd5 and 9c0d7c33), with the quick profile. The machines were virtual, with 4 AMD EPYC cores and 16 GB, and their traffic passed through tunnels that use those cores.
 Bare TCP among all of them carried 91 to 149 MB/s a machine, and their hosts stole up to half of some machines' time. It took about 66 core-hours.
 
 ## The questions

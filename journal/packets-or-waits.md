@@ -67,6 +67,18 @@ Two threads were as fast as four, which fits a machine that gets less than one c
 Which machine that is changes from one exchange to the next. Replayed on those two runs, leaving out the 4 to 48 that had been slowest in earlier epochs only made the busiest busier.
 On a run whose tiles could not move, leaving out 8 took it from 412 ms to 343, so shares that follow speed have taken what can be foreseen.
 
+## Waves
+
+Since computing and links are in series, we sent each link's sums in two or three frames. The first rows should then be finished, and go through their pass, while the rest travel. The same kind of trial had 89 exchanges for each way.
+
+| time of an exchange, against one frame | median machine | last machine |
+|---|---|---|
+| sums in three waves | +3% | +1% |
+| sums and totals in two | -2% | -3% |
+| standard error | 3% | 3% |
+
+**That is no gain, and it is not built in.** A robbed machine's tunnel draws on the same scarce processor as its passes, which may be why overlapping them saves nothing.
+
 ## The planner
 
 It promised 3.5 to 3.7 s for int8's 7.4 to 8.3, and 7.4 to 7.6 for float32's 9.5 to 10.0. It now adds to each link, in each exchange, the processor time of 400 kB. That is seven packets by the table above.

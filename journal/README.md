@@ -122,7 +122,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [slow-machines-and-growing](slow-machines-and-growing.md): naming and relieving slow machines, growing, and planning with no `train`.
 - [one-authority](one-authority.md): publishing the saved epoch in etcd, typed stalls, and what `train` still does.
 - [packets](packets.md): why 1,000 nodes had become twice as slow: small frames, etcd's readers, and a storm of handshakes.
-- [packets-or-waits](packets-or-waits.md): whether a cost for each packet, or for each wait, holds up 128 machines.
+- [packets-or-waits](packets-or-waits.md): what packets and waits cost on 128 machines, umpires, and where the time goes there.
 - [new-etcd](new-etcd.md): when a new etcd may be founded.
 - [old-members-after-a-blackout](old-members-after-a-blackout.md): a member of etcd may vote from an old disk.
 - [saving](saving.md): where a checkpoint's copies go.

@@ -82,3 +82,39 @@ Since computing and links are in series, we sent each link's sums in two or thre
 ## The planner
 
 It promised 3.5 to 3.7 s for int8's 7.4 to 8.3, and 7.4 to 7.6 for float32's 9.5 to 10.0. It now adds to each link, in each exchange, the processor time of 400 kB. That is seven packets by the table above.
+The runs below came after that, and it promised from 1% too little to 23% too much. Int8 has not been run since.
+
+## Where the time goes
+
+This is 65f153a0 with umpires of 700,000 exponents, in turns with b704d41e and with the defaults. Each row is one run, without its first epoch, and runs of one job have the same hashes.
+The limit is the mean machine's bytes at the rate of a bare all-to-all, which was measured before and after. The hosts were crowded: they took a tenth of the cores, and on an earlier day 78da0534 took [27 s on 128 machines](shares-follow-speed.md) and 70 on 11.
+
+| job; machines with a share | build | s an epoch | promised | GB | bare MB/s | over the limit | an exchange, ms; the slowest 1% |
+|---|---|---|---|---|---|---|---|
+| the main job; 105 of 128 | now | **36.8, 35.7** | 39.0 | 187 | 97 | 2.0 | 534; 850 |
+| | b704d41e | 79.0, 68.7 | 35.8 | 192 | 121 | 4.9 | 814; 1,419 |
+| 8 layers on 446M edges; 126 of 128 | now | **39.1** | 48.0 | 405 | 94 | 1.1 | 2,295; 3,030 |
+| | b704d41e | 72.8 | 61.6 | 554 | 68 | 1.1 | 4,619; 6,462 |
+| the main job; 11 | now | **97.0, 88.4** | 91.7 | 109 | 143, 90 | 1.1 | 1,235; 3,029 |
+| | b704d41e | 93.6, 82.7 | 101.7 | 125 | 155, 152 | 1.2 | 1,258; 2,243 |
+| | now | **79.5, 86.2** | 94.1 | 117 | 140, 240 | 1.5 | 1,199; 1,997 |
+
+So the main job is 2.0 times as fast on 128 machines, where the goal is 3, and no faster on 11. Some of that 2.0 is luck, as the release's reduction took 20 s here, where it usually takes 4.
+The large graph is 1.9 times as fast, where the goal is 2. Its [fewer bytes](plans-for-large-graphs.md) explain 1.4 of that, and the bare network was 1.4 times as fast after the new build's run.
+
+| s from the phase's start, and % of the cores | half | 90% | last | nodes | tunnels | stolen | idle | why last |
+|---|---|---|---|---|---|---|---|---|
+| the main job on 105: start | 23.4 | 23.5 | 23.6 | 2 | 9 | 8 | 75 | |
+| forward | 18.3 | 18.3 | 18.4 | 14 | 11 | 11 | 63 | stolen or slower cores |
+| backward | 17.4 | 17.4 | 17.6 | 17 | 12 | 12 | 58 | slower cores |
+| reduction and step | 0.21 | 0.26 | 0.33 | | | | | stolen cores |
+| 446M edges: start | 52.2 | 52.2 | 52.4 | 3 | 5 | 3 | 84 | |
+| an epoch | 40.0 | 40.1 | 40.2 | 24 | 14 | 6 | 54 | stolen cores |
+| the main job on 11: an epoch of the last run | 82.7 | 82.9 | 83.0 | 36 | 21 | 8 | 33 | slower or stolen cores, and waiting |
+
+Moves of tiles paused the main job for 0.7 and 1.2 s on 105 machines, and for 1.7 and 1.8 s on 11. On the large graph one took 3.5 s.
+
+## What stands in the way
+
+- **On 11 machines and on the large graph, the bytes.** Epochs take 1.1 to 1.5 times what bare TCP needs for them.
+- **On 128, the bytes and then the machine that is robbed most,** about half each. A bare exchange's four hops with no work took 390 to 516 ms, and the engine's take 534. Less work for the cores is the only lead that is left.

@@ -4,7 +4,7 @@
 Busy partitions give up their heaviest tiles (`planner/src/evening.rs`), with mirrors of either kind. Machines fetch their tiles during the search.
 
 The graph is `stratum generate --vertices 16000000 --features 32 --classes 32`, with 446,495,894 edges. The job is GCNII 8 x 256 on 128 machines of 4 cores, with nodes of 3 GB and links of 2 Gbit/s.
-Bytes are the plan's bound from an exact count, and epochs are the planner's model. **No epoch was timed, and nothing ran on separate machines.** Planning ran once each, on three cores of a crowded Xeon.
+Bytes are the plan's bound from an exact count, and epochs are the planner's model. [One run on separate machines](packets-or-waits.md#where-the-time-goes) has the times: 39 s an epoch for 73, and a start of 52 s where the goal was 30. Planning ran once each, on three cores of a crowded Xeon.
 
 | | mirrors | bytes an epoch | busiest over mean | an epoch, by the model | planning, core-s |
 |---|---|---|---|---|---|

@@ -17,7 +17,7 @@ An epoch is taken to last the cube root of the sum of the cubes of the busiest c
 Both hosts were too noisy to judge the goal of 78%. On the first, the undisturbed run went on beside the other and took 5.2 to 6.7 s an epoch, so both rules seemed to keep an impossible 87% to 99%.
 On the second, other work moved an undisturbed epoch between 1.8 and 4.5 s.
 
-**None of this has run on separate machines.** By the traces below, moving tiles can gain about a tenth there on 11 machines, and no more.
+**On separate machines it has run, but [not against `replan = false`](packets-or-waits.md#where-the-time-goes).** By the traces below, moving tiles can gain about a tenth there on 11 machines, and no more.
 
 ## Where the rest went
 

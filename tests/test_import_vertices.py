@@ -103,9 +103,14 @@ def test_workers_number_new_ends_in_the_order_of_the_rows(lab, has_table):
 
 
 def own_scratch_bytes(pid: int, scratch: Path) -> int:
+    """Tasks' outputs lie there too, but each is made once for all workers, and does not count."""
     with suppress(OSError):
-        files = Path(f"/proc/{pid}/fd").iterdir()
-        return sum(it.stat().st_size for it in files if os.readlink(it).startswith(str(scratch)))
+        files = {it: Path(os.readlink(it)) for it in Path(f"/proc/{pid}/fd").iterdir()}
+        return sum(
+            it.stat().st_size
+            for it, path in files.items()
+            if path.is_relative_to(scratch) and ".import-tasks" not in path.parts
+        )
     return 0
 
 
@@ -123,7 +128,7 @@ def test_a_worker_keeps_no_copy_of_a_table(lab, table):
     leader, held = lab.start(*command, "--share"), []
 
     def has_ended() -> bool:
-        held.append(own_scratch_bytes(worker.pid, scratch))
+        held.extend(own_scratch_bytes(worker.pid, scratch) for _ in range(100))
         return leader.poll() is not None
 
     leader.wait_for("its end", has_ended)

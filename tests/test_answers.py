@@ -265,7 +265,9 @@ def test_the_latest_epoch_stays_the_same_while_a_machine_is_away_and_when_it_is_
     place = [job.run.folder / "credentials", "--join"]
     place += [job.run.address_of("agent", min(set("abc") - {leader}))]
     # With no etcd, the others show that the silent coordinator has published nothing more.
-    held = [agent, *underway.pids("coordinator" if has_successor else "etcd")]
+    # The log also has members that have left etcd since.
+    members = filter(psutil.pid_exists, underway.pids("etcd"))
+    held = [agent, *(underway.pids("coordinator") if has_successor else members)]
     first = underway.pids("coordinator")
     send(map(psutil.Process, held), signal.SIGSTOP)
     if has_successor:

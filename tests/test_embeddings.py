@@ -8,14 +8,23 @@ from safetensors.numpy import load_file
 
 import graphs
 from faults import Underway
-from harness import grid, peaks_until_done
+from harness import Lab, grid, peaks_until_done
 from sites import Site
 
 LEARNED = {"embeddings": "learned"}
 
 
+def process_bytes(lab: Lab) -> int:
+    """What a node needs for the program itself, which depends on how that was built."""
+    shape = "--vertices=1000", "--edges=1000"
+    plan = json.loads(lab.stratum("plan", lab.job("nowhere"), *shape, "--json").stdout)
+    return next(item["bytes"] for item in plan["memory"] if item["name"] == "process")
+
+
 def test_a_table_that_fits_no_node_is_trained_resumed_exported_and_verified(lab):
-    vertices, width, cap = 300_000, 128, 150_000_000
+    # Each of 16 nodes needs the program, 50 MB, and 200 of the 500 bytes a vertex in its cap.
+    vertices, width = (process_bytes(lab) + 55_000_000) // 300, 128
+    cap = 500 * vertices
     assert 4 * vertices * width > cap
     ring = np.stack([np.arange(vertices), np.arange(1, vertices + 1) % vertices])
     shuffled = np.random.default_rng(0).permutation(vertices)[ring]

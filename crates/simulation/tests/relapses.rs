@@ -68,17 +68,30 @@ fn with_no_spare_the_stall_says_what_to_do_and_the_run_does_not_fail() -> Outcom
     Ok(())
 }
 
-/// What strikes two of three machines makes neither unreliable, so only the count of kills could cost a slot.
+/// No machine here becomes unreliable, so only the count of kills could cost a slot. They outlast the wait in each case.
 #[test]
 fn kills_between_which_epochs_are_saved_cost_no_slot() -> Outcome {
-    for seed in 0..6 {
+    let cases: [(&[usize], _, _); 3] = [
+        // What strikes two of three machines is charged to neither.
+        (&[1, 2], LATE, None),
+        // Much of the cost is forgiven between two kills.
+        (&[2], REPLACE_AFTER - SILENCE, None),
+        // They cost less than the job's own wait.
+        (&[2], LATE, Some(2 * REPLACE_AFTER)),
+    ];
+    for ((hosts, pause, wait), seed) in cases.into_iter().flat_map(|it| (0..6).map(move |seed| (it, seed))) {
         let mut world = training(Setup { machines: 3, spares: 1, seed, ..Setup::default() })?;
+        if wait.is_some() {
+            world.amend(|spec| spec.replace_after = wait);
+            world.run_to_epoch(world.saved() + 8)?;
+        }
         for _ in 0..20 {
-            [1, 2].into_iter().for_each(|host| world.strike(KillNode(host)));
-            world.run(LATE)?;
+            hosts.iter().for_each(|&host| world.strike(KillNode(host)));
+            world.run(pause)?;
             world.run_to_epoch(world.saved() + 1)?;
         }
-        assert_eq!((world.placed(), world.status()), (vec![0, 1, 2], None), "seed {seed}");
+        let case = format!("{hosts:?} every {pause:?}, seed {seed}");
+        assert_eq!((world.placed(), world.status()), (vec![0, 1, 2], None), "{case}");
     }
     Ok(())
 }

@@ -134,7 +134,10 @@ impl Session<'_> {
     /// last start.
     pub fn restore_lost(&mut self, spec: &RunSpec) -> Result<bool> {
         // A machine tells the coordinator of a bad copy first. Until it has heard the verdict, its status may still list that.
-        let is_fresh = |it: &Status| it.heartbeat.run.as_ref().is_some_and(|run| run.phase == Phase::Failed);
+        let failed = self.assignment_id();
+        let is_fresh = |Status { heartbeat: it, .. }: &Status| {
+            it.assignment >= failed && it.run.as_ref().is_some_and(|run| run.phase == Phase::Failed)
+        };
         self.linger(SILENCE, |session| {
             session.statuses.values().all(is_fresh) || session.user.has_interrupted()
         })?;

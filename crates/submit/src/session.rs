@@ -541,7 +541,8 @@ impl<'a> Session<'a> {
         lock(&self.offer).assignment.clone().filter(|assignment| assignment.resumes.is_some())
     }
 
-    fn assignment_id(&self) -> AssignmentId {
+    /// The id of the assignment in force.
+    pub fn assignment_id(&self) -> AssignmentId {
         lock(&self.offer).directory.assignment
     }
 
@@ -935,5 +936,79 @@ fn answer(offer: &Mutex<Offer>, dataset: &Source, query: Query) -> io::Result<An
             Ok(Box::new(Cursor::new(initial.ranges(shard, &ranges)?)))
         }
         _ => Err(ErrorKind::Unsupported.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_cluster::disk::store_at;
+    use stratum_protocol::{Heartbeat, Phase, Record, RunSpec, RunState};
+
+    use super::*;
+
+    const FAILED: AssignmentId = AssignmentId(2);
+
+    /// What the only machine says. It has the records of epochs 0 and 1, and these `copies`.
+    fn status(assignment: AssignmentId, phase: Phase, copies: &[Epoch], address: SocketAddr) -> Received {
+        let run = Some(Arc::new(RunState { phase, ..RunState::default() }));
+        let mut heartbeat = Heartbeat { assignment, run, ..Heartbeat::default() };
+        (heartbeat.stored.known, heartbeat.stored.synced) = (2, 2);
+        heartbeat.stored.copies.extend(copies);
+        let status = Status {
+            heartbeat,
+            origin: None,
+            etcd: MemberAddresses { peer: address, client: address },
+            etcd_folder: 0,
+            processes: Vec::new(),
+            usage: Vec::new(),
+            exits_when_done: false,
+            lineage: Lineage::default(),
+            newest_train: None,
+            reported: None,
+        };
+        let caller = Caller { name: "a".into(), contact: Contact::new(address) };
+        (Arc::new(caller), Box::new(Message::Status(status)))
+    }
+
+    /// Whether the folder's epoch 1 goes to a machine whose status, under `assignment` and in `phase`, still lists its bad copy.
+    fn is_restored_despite(assignment: AssignmentId, phase: Phase) -> Result<bool> {
+        let folder = tempfile::tempdir()?;
+        let store = store_at(folder.path().join("kept"));
+        let first = Record::after(None, &Default::default(), "w".into(), Vec::new(), Default::default());
+        std::fs::create_dir(&store.0.root)?;
+        store.record(&[first.clone(), Record { epoch: 1, ..first }])?;
+        store.keep_shard(1, b"shard", "w")?;
+
+        let ((say, said), restored, never) = (mpsc::channel(), OnceLock::<Received>::new(), false.into());
+        // The machine has the epoch as soon as the user is told that it gets it.
+        let tell = |news: News| {
+            if let News::Note(_) = news {
+                say.send(restored.wait().clone()).unwrap();
+            }
+        };
+        let user = User { tell: &tell, stop: &never, leave: &never };
+        let job = Job::parse("dataset = 'dataset'\nrun = 'run'\n[model]", "job")?;
+        let mut session = Session::open(&job, None, RunFolder(folder.path().into()), &user)?;
+        let address = session.contact.address;
+        session.received = said;
+        lock(&session.offer).directory.assignment = FAILED;
+        restored.get_or_init(|| status(FAILED, Phase::Failed, &[0, 1], address));
+
+        let stale = status(assignment, phase, &[0, 1], address);
+        session.read(stale.clone());
+        // These are more than one pump reads, so the news comes later with no clock involved.
+        (0..2 * MOST_UNREAD).try_for_each(|_| say.send(stale.clone()))?;
+        say.send(status(FAILED, Phase::Failed, &[0], address))?;
+        session.restore_lost(&RunSpec { goal: Goal::Predict(1), ..RunSpec::default() })
+    }
+
+    #[test]
+    fn a_status_from_before_the_verdict_does_not_hide_the_folders_copy() {
+        assert!(is_restored_despite(FAILED, Phase::default()).unwrap());
+    }
+
+    #[test]
+    fn nor_does_one_from_the_failure_of_an_earlier_assignment() {
+        assert!(is_restored_despite(AssignmentId(1), Phase::Failed).unwrap());
     }
 }

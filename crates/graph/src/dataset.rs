@@ -258,7 +258,7 @@ impl Dataset {
 
     /// Reads `meta.labels.width()` numbers for each of `rows`. An unlabelled vertex has zeros.
     pub fn read_labels(&self, rows: Range<u32>, into: &mut [f32]) -> Result<()> {
-        self.read_table(Table::Labels, rows, into)
+        self.read_mirrors_labels(rows, into, None)
     }
 
     /// As [`Self::read_mirrors_vertices`].

@@ -99,6 +99,7 @@ impl Channel {
     }
 
     /// The same whether it is idle or not. A node's channels take turns, so some still show its loss as soon as ever.
+    /// It cannot replace [`Self::rest_when_idle`], since a cut shows later even under data, which a node with few channels cannot afford.
     pub fn rest_always(&self) {
         lock(&self.sender).grace = RESTING_HEARTBEAT - HEARTBEAT;
         lock(&self.receiver).seldom = Some(self.peer.0);

@@ -1,5 +1,6 @@
 """Fixtures for every test. Their tools are in `harness.py`, and the graphs in `graphs.py`."""
 
+import contextlib
 import ctypes
 import os
 import shutil
@@ -25,6 +26,7 @@ LOOPBACK_UP = "ip link set lo up && ip address add 10.0.0.1/24 dev lo"
 
 def pytest_configure() -> None:
     heed_signals()
+    pass_over_vanished_folders()
     if "PYTEST_XDIST_WORKER" in os.environ:
         take_own_ports()
         # Linux shares busy cores out by session. In pytest's, all workers together would get as
@@ -44,6 +46,19 @@ def heed_signals() -> None:
         signal.signal(signal.SIGINT, signal.default_int_handler)
     if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
         signal.signal(signal.SIGHUP, lambda *_: None)
+
+
+def pass_over_vanished_folders() -> None:
+    """A run removes folders while tests search it. Until Python 3.12, that can make `glob` fail."""
+
+    def entries(folder: Path):
+        try:
+            return os.scandir(folder)
+        except FileNotFoundError:
+            return contextlib.nullcontext(())
+
+    if sys.version_info < (3, 12):
+        Path._scandir = entries
 
 
 def pytest_xdist_auto_num_workers() -> int:

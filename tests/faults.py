@@ -6,7 +6,7 @@ import signal
 
 import psutil
 
-from harness import Job, Lab, Run, wait_until
+from harness import Job, Lab, Run, freeze, wait_until
 
 # Far more than any test waits for. `Underway.conclude` lowers it.
 ENDLESS = 1_000_000
@@ -49,6 +49,11 @@ class Underway:
         for process in [living[pid] for pid in pids if pid in living]:
             with contextlib.suppress(psutil.NoSuchProcess):  # It went with its agent.
                 process.send_signal(number)
+
+    def freeze(self, pids: list[int]) -> None:
+        """Once this returns, their files change no more."""
+        descendants = psutil.Process(self.train.pid).children(recursive=True)
+        freeze([process for process in descendants if process.pid in pids])
 
     def stall_after(self, pids: list[int], number: signal.Signals = signal.SIGKILL) -> list[dict]:
         """Signals the processes, waits until training resumes, and returns the stall's events."""

@@ -63,6 +63,21 @@ def kill_with_descendants(pid: int) -> None:
             process.kill()
 
 
+def freeze(processes: list[psutil.Process]) -> None:
+    """Returns once they stand still. All threads run on until one of them has taken the signal."""
+
+    def is_still(process: psutil.Process) -> bool:
+        with contextlib.suppress(psutil.NoSuchProcess):  # It or one of its threads has just ended.
+            states = {psutil.Process(thread.id).status() for thread in process.threads()}
+            return states <= {psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE}
+        return not process.is_running()
+
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.suspend()
+    wait_until("them to stand still", lambda: all(map(is_still, processes)))
+
+
 @contextlib.contextmanager
 def held_port() -> Iterator[str]:
     """An address that the kernel gives to no other test, and at which a server may still listen."""

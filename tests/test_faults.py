@@ -158,12 +158,12 @@ def test_an_etcd_member_rejoins_without_a_stall(underway):
 def test_a_machine_that_comes_back_with_another_disk_catches_up(lab, underway, disk):
     folder, spare_disk = underway.run.folder / "machines" / "m1", lab.fresh("disk")
     if disk == "old":
-        underway.send(underway.pids(machine="m1"), signal.SIGSTOP)
+        underway.freeze(underway.pids(machine="m1"))
         shutil.copytree(folder, spare_disk)
         underway.send(underway.pids(machine="m1"), signal.SIGCONT)
         underway.save_more(20)
     before, processes = len(underway.run.events()), underway.pids(machine="m1")
-    underway.send(processes, signal.SIGSTOP)
+    underway.freeze(processes)
     shutil.rmtree(folder)
     if disk == "old":
         spare_disk.rename(folder)
@@ -184,7 +184,7 @@ def test_a_spare_takes_the_place_of_a_machine_that_cannot_come_back(lab, job):
     underway = Underway(lab, job.update(cluster={"spares": 1, "replace_after_seconds": 2}))
     underway.save_more()
     before, folder = len(underway.run.events()), underway.run.folder / "machines" / "m2"
-    underway.send(underway.pids(machine="m2"), signal.SIGSTOP)
+    underway.freeze(underway.pids(machine="m2"))
     shutil.rmtree(folder)
     folder.symlink_to("/dev/null")
     underway.send(underway.pids(machine="m2"), signal.SIGKILL)

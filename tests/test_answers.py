@@ -7,7 +7,6 @@ import signal
 import socket
 from pathlib import Path
 
-import psutil
 import pytest
 
 import graphs
@@ -265,17 +264,17 @@ def test_the_latest_epoch_stays_the_same_while_a_machine_is_away_and_when_it_is_
     place = [job.run.folder / "credentials", "--join"]
     place += [job.run.address_of("agent", min(set("abc") - {leader}))]
     # With no etcd, the others show that the silent coordinator has published nothing more.
+    pids = [agent, *underway.pids("coordinator" if has_successor else "etcd")]
     # The log also has members that have left etcd since.
-    members = filter(psutil.pid_exists, underway.pids("etcd"))
-    held = [agent, *(underway.pids("coordinator") if has_successor else members)]
+    held = [process for process in lab.processes() if process.pid in pids]
     first = underway.pids("coordinator")
-    send(map(psutil.Process, held), signal.SIGSTOP)
+    send(held, signal.SIGSTOP)
     if has_successor:
         underway.wait_for("a successor", lambda: underway.pids("coordinator") != first)
     answers += [status(lab, *place)["epoch"]]
     if not has_successor:
         answers += [exported(lab, *place)]
-    send(map(psutil.Process, held), signal.SIGCONT)
+    send(held, signal.SIGCONT)
     answers += [status(lab, *place)["epoch"], status(lab, job.run)["epoch"], exported(lab, *place)]
     gate.unlink()
     assert len(set(answers)) == 1

@@ -108,7 +108,7 @@ def test_an_agent_does_not_take_a_run_up_under_other_arithmetic(lab):
         forge_trial(lab, name, executable=1, **change)
     same, other = (site.join(name, site.address) for name in "ab")
     same.wait_for("its port", lambda: "listens at" in same.log.read_text())
-    other.wait_for("a word", other.log.read_text)
+    other.wait_for("a line", lambda: "\n" in other.log.read_text())
     assert "computes this job otherwise" in other.log.read_text()
 
     def has_stopped() -> bool:

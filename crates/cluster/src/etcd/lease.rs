@@ -57,9 +57,14 @@ impl Steady {
     }
 
     /// Leases outlive an outage. Until those of the dead have run out, a member that the quorum needs may look spare.
-    fn allows(&self, change: &Change) -> bool {
-        !matches!(change, Change::Remove(_))
-            || self.0.is_some_and(|(first, last)| last >= first + SILENCE + LATE)
+    /// And when etcd has just started, a member whose host `lacks_a_lease` may only be a moment behind the others.
+    fn allows(&self, change: &Change, lacks_a_lease: bool) -> bool {
+        let can_wait = match change {
+            Change::Remove(_) => true,
+            Change::AddLearner(_) => lacks_a_lease,
+            Change::Promote(_) => false,
+        };
+        !can_wait || self.0.is_some_and(|(first, last)| last >= first + SILENCE + LATE)
     }
 }
 
@@ -256,6 +261,8 @@ impl Lease<'_> {
         let is_alone = hosts.iter().filter(|it| it.is_live && !it.is_submitter).count() == 1;
         let is_early = is_alone && self.shrinks_since.is_some_and(|it| it.elapsed() < LATE);
         let change = replacement.or(shrinking).filter(|_| etcd.is_bundled());
+        let lacks_a_lease =
+            members.iter().any(|it| it.name.as_ref().is_none_or(|name| !registrations.contains_key(name)));
         // A member that is merely slow must not lose its vote, so a leaver only waits for its answer or its lease's end.
         let is_settled = change.is_none()
             && !(leavers.contains(&&self.shared.me.name)
@@ -276,7 +283,7 @@ impl Lease<'_> {
         }
         // A learner is refused until it has caught up, and the next turn tries again.
         let _ = match change.filter(|_| self.leads) {
-            Some(change) if is_early || !self.steady.allows(&change) => return Ok(false),
+            Some(change) if is_early || !self.steady.allows(&change, lacks_a_lease) => return Ok(false),
             Some(Change::AddLearner(url)) => {
                 etcd.call("cluster/member/add", &json!({ "peerURLs": [url], "isLearner": true }))
             }
@@ -315,19 +322,32 @@ impl Lease<'_> {
 fn no_member_is_removed_until_the_leases_from_before_an_outage_have_run_out() {
     let (mut steady, mut now) = (Steady::default(), Instant::now());
     let (removal, promotion) = (Change::Remove(Default::default()), Change::Promote(Default::default()));
-    assert!(!steady.allows(&removal));
+    assert!(!steady.allows(&removal, false));
     for _outage in 0..2 {
         let back = now + SILENCE;
         now = back;
         while now < back + SILENCE + LATE {
             steady.renew(now);
-            assert!(!steady.allows(&removal) && steady.allows(&promotion));
+            assert!(!steady.allows(&removal, false) && steady.allows(&promotion, true));
             now += HEARTBEAT;
         }
         steady.renew(now);
-        assert!(steady.allows(&removal));
+        assert!(steady.allows(&removal, false));
         now += LATE;
         steady.renew(now);
-        assert!(steady.allows(&removal), "a late renewal is no outage");
+        assert!(steady.allows(&removal, false), "a late renewal is no outage");
     }
+}
+
+#[test]
+fn a_founder_that_has_yet_to_take_its_lease_gets_no_successor() {
+    let (mut steady, began) = (Steady::default(), Instant::now());
+    let (addition, mut now) = (Change::AddLearner(Default::default()), began);
+    while now < began + SILENCE + LATE {
+        steady.renew(now);
+        assert!(!steady.allows(&addition, true) && steady.allows(&addition, false));
+        now += HEARTBEAT;
+    }
+    steady.renew(now);
+    assert!(steady.allows(&addition, true));
 }

@@ -53,6 +53,8 @@ pub struct Rebalancer {
     /// When its present trouble began, with the saved epoch then, and the last that the user was told of.
     troubled_since: Option<(Instant, u64)>,
     complaint: String,
+    /// The saved epoch when it last looked for trouble.
+    saved: u64,
 }
 
 /// An assignment, and the machines that have its nodes.
@@ -81,6 +83,7 @@ impl Rebalancer {
             told: Arc::default(),
             troubled_since: None,
             complaint: String::new(),
+            saved: 0,
         }
     }
 
@@ -114,11 +117,12 @@ impl Rebalancer {
 
     /// Every fault ends the thread's work, and is told of as a stall. So only trouble that lasts while the run trains is news.
     fn tell_of_trouble(&mut self, run: &dyn Watched) {
+        let has_just_saved = std::mem::replace(&mut self.saved, run.saved()) < run.saved();
         let Some(trouble) = lock(&self.told).trouble.clone() else { return self.troubled_since = None };
         let (since, saved) = *self.troubled_since.get_or_insert((Instant::now(), run.saved()));
         if run.saved() <= saved + LASTING_EPOCHS {
             self.troubled_since = Some((Instant::now(), saved));
-        } else if since.elapsed() > STALL_DEADLINE && trouble != self.complaint {
+        } else if has_just_saved && since.elapsed() > STALL_DEADLINE && trouble != self.complaint {
             run.complain(format!("no tiles can move from slow machines: {trouble}"));
             self.complaint = trouble;
         }

@@ -29,7 +29,7 @@ const WINDOW_BYTES: usize = 80 << 10;
 /// The words in an item: none, a few, or more than both ends' sockets hold.
 pub(crate) const FRAME_WORDS: [usize; 5] = [0, 1, 300, WINDOW_BYTES / 4, 3 * WINDOW_BYTES / 4];
 
-/// Replicas that have not all finished by then are deadlocked.
+/// Replicas that begin no flow for so long are deadlocked. All their flows together may take longer on a busy host.
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Has `count` linked replicas do `work`, each with the threads that it is given.
@@ -66,7 +66,16 @@ pub(crate) fn on_replicas(
                 _ = done.send(work(Replicas { mesh, workers, generation }));
             });
         }
-        let outcome = (0..count).try_for_each(|_| finished.recv_timeout(PATIENCE)?);
+        let flows = || nodes.iter().map(|(_, _, generation)| generation.flows.load(SeqCst)).sum::<u64>();
+        let outcome = (0..count).try_for_each(|_| {
+            loop {
+                let before = flows();
+                match finished.recv_timeout(PATIENCE) {
+                    Err(_) if flows() > before => {}
+                    outcome => return outcome?,
+                }
+            }
+        });
         nodes.iter().for_each(|(_, _, generation)| generation.end());
         outcome.map_err(|error| error.context(String::from_utf8_lossy(&lock(&reports)).into_owned()))
     })

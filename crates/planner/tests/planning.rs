@@ -276,6 +276,19 @@ fn emulated_machines_links_take_no_time() {
     assert_eq!(planned.prediction.floor_seconds.links, 0.0);
 }
 
+/// A known issue. No tile is moved to even out partitions that have under 16.
+#[test]
+#[should_panic(expected = "the busiest machine has")]
+fn so_they_do_among_partitions_of_few_tiles() {
+    let (_folder, dataset) = power_law(0.0);
+    for count in [20, 32, 48] {
+        let grid = format!("cluster.nodes = {count}; cluster.machines = {count}; plan.partitions = {count}");
+        let prediction =
+            planned(&dataset, &format!("{grid}; cluster.link_rate = '1Gbit/s'")).unwrap().prediction;
+        assert!(prediction.busiest_machine_ratio <= 1.25, "the busiest machine has too much: {prediction}");
+    }
+}
+
 #[test]
 fn listed_mirrors_keep_delta_coding_where_it_pays() {
     let (_folder, dataset) = power_law(0.5);

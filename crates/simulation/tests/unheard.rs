@@ -37,3 +37,14 @@ fn a_fault_beyond_the_cut_is_told_in_time_and_so_is_its_end() -> Result<(), Stri
     }
     Ok(())
 }
+
+/// A known issue. The coordinator vouches for all working machines at once, or for none.
+#[test]
+#[should_panic(expected = "it blames the machine beyond the cut")]
+fn a_fault_elsewhere_is_not_laid_to_it() {
+    let mut world = training_beyond(Cut(1, TRAIN)).unwrap();
+    world.suffer(FreezeNode(2), 9 * SECOND).unwrap();
+    let told = world.transcript().concat();
+    assert!(told.contains("m2"), "{told}");
+    assert!(!told.contains("m1"), "it blames the machine beyond the cut: {told}");
+}

@@ -478,11 +478,17 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_frame_that_comes_slowly_is_no_silence() -> anyhow::Result<()> {
+    /// A port on this host, with new credentials and the folder that has them.
+    fn listening() -> anyhow::Result<(tempfile::TempDir, Credentials, Listener)> {
         let folder = tempfile::tempdir()?;
         let credentials = Credentials::create(&folder.path().join("credentials"))?;
         let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
+        Ok((folder, credentials, listener))
+    }
+
+    #[test]
+    fn a_frame_that_comes_slowly_is_no_silence() -> anyhow::Result<()> {
+        let (_folder, credentials, listener) = listening()?;
         let (narrow, client) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, Client::new(credentials));
         let address = narrow.local_addr()?;
         thread::scope(|scope| {
@@ -514,9 +520,7 @@ mod tests {
     #[test]
     fn a_verdict_crosses_the_wire_and_no_other_failure_becomes_one() -> anyhow::Result<()> {
         use ErrorKind::{InvalidData, NotFound, Other, PermissionDenied};
-        let folder = tempfile::tempdir()?;
-        let credentials = Credentials::create(&folder.path().join("credentials"))?;
-        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
+        let (_folder, credentials, listener) = listening()?;
         let (address, client) = (listener.local_addr(), Client::new(credentials));
         let _server = super::super::Server::start(listener, drop, |query| match query {
             Query::Filler(at @ ..3) => Err([NotFound, InvalidData, PermissionDenied][at as usize].into()),
@@ -531,9 +535,7 @@ mod tests {
     /// As TCP may after a cut, where a new connection would be fast.
     #[test]
     fn a_connection_that_sends_one_large_packet_a_second_is_given_up() {
-        let folder = tempfile::tempdir().unwrap();
-        let credentials = Credentials::create(&folder.path().join("credentials")).unwrap();
-        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone()).unwrap();
+        let (_folder, credentials, listener) = listening().unwrap();
         let (address, client) = (listener.local_addr(), Client::new(credentials));
         let asker = thread::spawn(move || client.bytes(address, &Query::Directory));
         let (link, _) = listener.accept(STALL_DEADLINE).unwrap().expect("a caller");
@@ -547,9 +549,7 @@ mod tests {
 
     #[test]
     fn an_answer_that_trickles_on_a_new_connection_too_is_waited_for() -> anyhow::Result<()> {
-        let folder = tempfile::tempdir()?;
-        let credentials = Credentials::create(&folder.path().join("credentials"))?;
-        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
+        let (_folder, credentials, listener) = listening()?;
         let (address, client) = (listener.local_addr(), Client::new(credentials));
         let asker = thread::spawn(move || client.bytes(address, &Query::Directory));
         for fill in [1, 2] {
@@ -569,9 +569,7 @@ mod tests {
 
     #[test]
     fn an_asker_is_told_whether_a_long_answer_is_getting_anywhere() -> anyhow::Result<()> {
-        let folder = tempfile::tempdir()?;
-        let credentials = Credentials::create(&folder.path().join("credentials"))?;
-        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
+        let (_folder, credentials, listener) = listening()?;
         let address = listener.local_addr();
         let _server = super::super::Server::start(listener, drop, |query| {
             let Query::Filler(bytes) = query else { unreachable!() };
@@ -597,9 +595,7 @@ mod tests {
     /// The server falls silent before it takes the call, and after it has answered once.
     #[test]
     fn a_silent_server_is_waited_for_only_while_that_is_needed() -> anyhow::Result<()> {
-        let folder = tempfile::tempdir()?;
-        let credentials = Credentials::create(&folder.path().join("credentials"))?;
-        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
+        let (_folder, credentials, listener) = listening()?;
         let (mute, client) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, Client::new(credentials));
         let _idle_link = thread::scope(|scope| -> anyhow::Result<_> {
             scope.spawn(|| client.bytes(listener.local_addr(), &Query::Directory));
@@ -620,9 +616,7 @@ mod tests {
 
     #[test]
     fn a_query_that_ends_does_not_hide_one_that_is_stuck() -> anyhow::Result<()> {
-        let folder = tempfile::tempdir()?;
-        let credentials = Credentials::create(&folder.path().join("credentials"))?;
-        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
+        let (_folder, credentials, listener) = listening()?;
         let (address, client) = (listener.local_addr(), Client::new(credentials));
         thread::scope(|scope| {
             let ask = || -> anyhow::Result<_> {

@@ -7,7 +7,7 @@ use std::hint::black_box;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -32,6 +32,9 @@ const OFFERED_SHARE: f64 = 0.9;
 const SUSTAINED_SHARE: f64 = 0.5;
 
 const CORES_TRIED: usize = 8;
+
+/// No trial begins after this. Without vector instructions, all of the cores' trials would take most of a minute.
+const TRYING: Duration = Duration::from_secs(2);
 
 impl Hardware {
     /// Measures this machine, with the disk that holds `folder` or its nearest existing parent.
@@ -128,12 +131,13 @@ pub fn link_bytes_towards(peer: SocketAddr) -> Option<[u64; 2]> {
 }
 
 fn least_seconds(trials: usize, mut work: impl FnMut()) -> f64 {
+    let began = Instant::now();
     let timed = |_| {
         let start = Instant::now();
         stratum_base::progress::bounded(&mut work);
         start.elapsed().as_secs_f64()
     };
-    (0..trials).map(timed).fold(f64::INFINITY, f64::min)
+    (0..trials).take_while(|&at| at == 0 || began.elapsed() < TRYING).map(timed).fold(f64::INFINITY, f64::min)
 }
 
 /// Several threads try, since any one may be sharing its core's hardware with other work.
@@ -160,6 +164,16 @@ fn disk_bytes_per_second(file: &File) -> std::io::Result<f64> {
         }
     });
     outcome.map(|()| (SUSTAINED_SHARE * block.len() as f64 / seconds).log2().round().exp2())
+}
+
+#[test]
+fn slow_trials_are_cut_short() {
+    let mut made = 0;
+    let seconds = least_seconds(100, || {
+        made += 1;
+        std::thread::sleep(TRYING);
+    });
+    assert_eq!((made, seconds >= TRYING.as_secs_f64()), (1, true));
 }
 
 #[test]

@@ -27,14 +27,15 @@ def await_relief(underway: Underway, machine: str) -> None:
         return any(share < 0.6 for share in shares_of(underway, machine, since))
 
     underway.wait_for(f"tiles to leave {machine}", is_relieved)
-    underway.save_more()
 
 
 def test_a_slow_machine_gives_up_tiles_and_gets_them_back_with_no_restart(lab: Lab) -> None:
     underway = on_three_machines(lab)
     run = underway.run
+    # The others have no room for all that m1 should give up, so a longer spell brings a new plan.
     with slowed(underway, "m1"):
         await_relief(underway, "m1")
+    underway.save_more()
     underway.wait_for("tiles to come back", lambda: shares_of(underway, "m1")[-1] > 0.85)
     assert len(run.events("node_started")) == 3
     assert not run.events("stalled") + run.events("resumed") + run.events("replanned")
@@ -71,6 +72,7 @@ def test_machines_fetch_the_tiles_that_move_and_a_fault_leads_back_to_the_plan(
     # Only the nodes of `a` are killed, so those of `b` stay the same.
     with throttled([it.pid for it in nodes_of(agents[1])], share=0.2):
         await_relief(underway, "b")
+        underway.save_more()
         before = len(underway.run.events())
         nodes_of(agents[0])[0].kill()
         underway.await_recovery(before)
@@ -100,16 +102,15 @@ def test_tiles_that_move_leave_the_disk_that_the_plan_needs(lab: Lab) -> None:
     place = ["--join", underway.train.join_address(), "--credentials", run.folder / "credentials"]
     names = [["--dir", folder, "--name", f"m{at}"] for at, folder in enumerate(folders)]
     agents = [lab.start("agent", *place, *own) for own in names]
-    underway.save_more()
+    # The disks shrink before the first epoch. After it, tiles may move with no machine slowed.
+    underway.wait_for("a node", lambda: run.events("node_started"))
     needs = json.loads((run.folder / "assignment.json").read_text())["spec"]["needs"]
     for folder in folders[2:]:
         disks.resize(folder, max(it["disk_bytes"] for it in needs))
+    underway.save_more()
     nodes = {it.pid for it in psutil.Process(agents[0].pid).children(recursive=True)}
     with throttled(list(nodes & set(underway.pids("node"))), share=0.2):
-        since = len(run.events())
-        underway.wait_for(
-            "m0 to be relieved", lambda: min(shares_of(underway, "m0", since), default=1) < 1
-        )
-        underway.save_more()
-    assert max(shares_of(underway, "m2", since) + shares_of(underway, "m3", since)) <= 1
+        underway.wait_for("m0 to be relieved", lambda: [1, *shares_of(underway, "m0")][-1] < 1)
+    underway.save_more()
+    assert max(shares_of(underway, "m2") + shares_of(underway, "m3")) <= 1
     assert not run.events("stalled")

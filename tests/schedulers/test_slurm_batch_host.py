@@ -1,6 +1,7 @@
 """The batch script's host has the command that tells of stalls, and can be lost as any other."""
 
 import contextlib
+import json
 import re
 import shutil
 import signal
@@ -76,6 +77,22 @@ def test_its_loss_is_told_before_slurm_notices(isolated, short_folder, request, 
 def test_its_loss_is_in_the_log(isolated, short_folder, request):
     underway = lose_it(isolated, short_folder, request, signal.SIGKILL)
     assert underway.run.events()[-1]["event"] == "stalled"
+
+
+def test_its_freeze_is_logged_in_time_after_a_late_line(isolated, short_folder, request):
+    lab, _ = isolated, SlurmSite(isolated, short_folder, machines=3)
+    tables = grid(3, 1, machines=3, launcher="slurm", scratch="scratch")
+    underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **tables))
+    underway.save_more()
+    underway.train.kill()
+    run, own = underway.run, blind_slurm(lab, request)
+    before, struck = len(run.events("stalled")), time.time()
+    send(own, signal.SIGSTOP)
+    # It is dated as if it had come shortly before the machines first look.
+    with (run.folder / "events.jsonl").open("a") as log:
+        print(json.dumps(run.events("node_started")[-1] | {"time": struck + 4}), file=log)
+    [stall] = wait_until("the stall", lambda: run.events("stalled")[before:], seconds=15)
+    assert stall["time"] - struck < 10
 
 
 def test_its_freeze_is_logged_with_nobody_attached_and_ended_when_it_thaws(

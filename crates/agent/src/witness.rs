@@ -111,8 +111,9 @@ impl Witness {
                 let log = move || log_epochs(&folder, &name, &store, saved, has_saved && are_running);
                 self.logging = Some(background("witness", log));
             }
-            let name = context.name.clone();
-            self.look = Some(background("witness", move || log_untold_stall(&folder, &name, are_running)));
+            let (name, is_first) = (context.name.clone(), self.turns == 1);
+            let look = move || log_untold_stall(&folder, &name, are_running, is_first);
+            self.look = Some(background("witness", look));
         }
     }
 }

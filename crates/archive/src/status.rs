@@ -274,12 +274,21 @@ fn awaiting_first_job(place: &Place) -> Option<Status> {
 
 /// Logs the stall that the machine `witness` sees, which does not hear the command that would. If its nodes `are_running`,
 /// it may log the end of such a stall too.
-pub fn log_untold_stall(folder: &RunFolder, witness: &Machine, are_running: bool) -> Result<()> {
+///
+/// At its `first_look` it asks the machines however new the log's last line is. That line may have come just after the
+/// command's last word, or from another witness, and the next look would be too late.
+pub fn log_untold_stall(
+    folder: &RunFolder,
+    witness: &Machine,
+    are_running: bool,
+    first_look: bool,
+) -> Result<()> {
     add_witnessed(folder, witness, |seen| {
         if (seen.told.stalled && !(seen.is_witnessed && are_running)) || seen.ending.is_some() {
             return Ok(None);
         }
-        let archive = Archive::open(&Place { run: folder.0.clone(), join: None })?;
+        let mut archive = Archive::open(&Place { run: folder.0.clone(), join: None })?;
+        archive.log.last_time.take_if(|_| first_look && !seen.told.stalled);
         // The run may go on without a machine that has no slot, and it may be that one which is cut off.
         let has_slot =
             archive.assignment.as_ref().is_some_and(|it| placement(&archive, &it.spec).contains(witness));

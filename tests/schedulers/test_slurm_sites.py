@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import signal
 from pathlib import Path
 
 import numpy as np
@@ -10,8 +11,10 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 import graphs
+from audit.machines import send
 from harness import Lab, grid, wait_until
 from schedulers.slurm_site import SlurmSite
+from schedulers.test_slurm_batch_host import daemon_of, words_of
 
 pytestmark = pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs slurm-wlm and munge")
 
@@ -128,7 +131,8 @@ def test_an_agent_that_cannot_start_says_why(lab, site, short_folder):
     train.wait_for("its words", lambda: "machine m1 on m2: the agent" in train.log.read_text())
 
 
-def test_a_notice_lasts_for_the_grace_time(lab, site):
+@pytest.mark.parametrize("is_acknowledged", [True, False])
+def test_a_notice_lasts_for_the_grace_time(lab, site, is_acknowledged):
     site.ask("scontrol", "update", "PartitionName=usual", "GraceTime=600")
     train = lab.start("train", job := job_on(lab, site).update(cluster={"launcher": "manual"}))
     agent = f"{lab.binary} agent --join {train.join_address()} --dir disk --mirror mirror"
@@ -136,7 +140,13 @@ def test_a_notice_lasts_for_the_grace_time(lab, site):
     (said := lab.fresh("said")).touch()
     site.ask("sbatch", f"--error={said}", "--time=60", "--wrap", script)
     wait_until("the agent", lambda: "listens at" in said.read_text())
+    if not is_acknowledged:
+        send(daemon_of(lab, "m1") + daemon_of(lab, "m2"), signal.SIGSTOP)
     site.ask("sbatch", "--partition=urgent", "--nodes=2", "--wrap=true")
+    if not is_acknowledged:
+        wait_until("its signals", lambda: site.ask("squeue", "-h", "-j1", "-o%T") == "SIGNALING")
+        agents = [it for it in lab.processes() if words_of(it)[1:3] == ["agent", "--join"]]
+        send(agents, signal.SIGTERM)
     seconds = wait_until("its notice", lambda: re.search(r"ends within (\d+) s", said.read_text()))
     assert 500 < int(seconds[1]) <= 595
 

@@ -72,7 +72,8 @@ pub fn time_left(folder: &RunFolder) -> Option<Duration> {
 /// A pre-emption moves a job's end to that of the grace time, which `squeue`'s own `TimeLeft` does not show.
 fn end_time(id: &str) -> Option<String> {
     let mut squeue = Command::new("squeue");
-    squeue.args(["--noheader", "--states=running", "--Format=JobID:40,EndTime:40", "--job", id]);
+    // Until its hosts have acknowledged the notice, a job does not count as running.
+    squeue.args(["--noheader", "--states=running,signaling", "--Format=JobID:40,EndTime:40", "--job", id]);
     let answer = ask(squeue.env("SLURM_TIME_FORMAT", "%s")).ok()?;
     let (_, end) = answer.lines().filter_map(|line| line.split_once(' ')).find(|(job, _)| *job == id)?;
     Some(end.trim().into())

@@ -59,6 +59,7 @@ fn random_plan(
     layers: usize,
     hub_degrees: &[u64],
     racks: Racks,
+    precision: Precision,
 ) -> Result<Plan> {
     let partitions = racks.each().last().map_or(1 + dice.below(5), |rack| rack.end as usize);
     let owners = (0..dataset.meta().tiles()).map(|_| Partition(dice.below(partitions) as u32)).collect();
@@ -80,9 +81,9 @@ fn random_plan(
         parked: Vec::new(),
         delta_coding: (partitions + cuts.len()) % 3 < 2,
         uncoded_eighths: [0, 3][partitions % 2],
-        // Half have one umpire, or with less room several.
-        wider_window_bytes: match (partitions + layers) % 4 {
-            0 => 1 << 20,
+        // Three quarters have wider windows, and so one umpire, or with less room several. A grid's precisions take turns.
+        wider_window_bytes: match (partitions + layers + precision as usize) % 4 {
+            0 | 2 => 1 << 20,
             1 => (40 + 25 * layers as u32) * dataset.meta().vertices as u32 / 2,
             _ => 0,
         },
@@ -403,7 +404,7 @@ fn check(
         job.training.layer_precision = Some(model.layer_names.iter().cloned().zip(each).collect());
     }
     let hub_degrees: &[u64] = if has_strips { &[8, 12] } else { &[0, 6, 100, u64::MAX] };
-    let mut plan = random_plan(dice, &dataset, model.layers(), hub_degrees, racks)?;
+    let mut plan = random_plan(dice, &dataset, model.layers(), hub_degrees, racks, precision)?;
     if job.training.staleness == 0 && seed % 4 != 1 {
         park_some(&mut Dice(dice.0.split(2), 0), &mut plan, &model, &job, dataset.meta().labels);
     }

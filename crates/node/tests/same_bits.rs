@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
 use anyhow::{Result, bail};
+use stratum_base::progress::Pace;
 use stratum_base::{NodeId, Partition};
 use stratum_control::{EpochDone, Order, Report, Setup, Start, Task};
 use stratum_graph::testing::{self, InMemoryGraph};
@@ -223,10 +224,18 @@ impl Node {
         Ok(writeln!(self.orders.lock().unwrap(), "{}", serde_json::to_string(message)?)?)
     }
 
-    /// The next report of a generation that `wanted` accepts. A minute of heartbeats alone is a deadlock.
+    /// The next report of a generation that `wanted` accepts. A minute of heartbeats in which nothing moves is a
+    /// deadlock. An epoch may take that long on a busy host, but not ten times as long.
     fn await_report<T>(&mut self, number: u64, wanted: impl Fn(Report) -> Option<T>) -> Result<T> {
-        for report in self.reports.by_ref().take(150) {
+        let mut still = 0;
+        for report in self.reports.by_ref().take(1500) {
+            let has_moved = matches!(
+                report,
+                Report::Heartbeat { pace: Pace::Moving, .. } | Report::Heartbeat { has_exchanged: true, .. }
+            );
+            still = if has_moved { 0 } else { still + 1 };
             match report {
+                _ if still > 150 => break,
                 Report::Fault { generation, reason, .. } if generation.is_none_or(|g| g == number) => {
                     bail!(reason)
                 }

@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 import psutil
 
+from ..machines import Machine
 from ..strike import NoTarget, Strike, frozen, pulsing
 from ..testbed import wait_for
 from .kinds import KINDS, fault
@@ -26,6 +27,13 @@ def _watch_for_freed_rows(nodes: list[psutil.Process]) -> Callable[[], bool]:
     """A probe that holds once one of the nodes has freed its rows, to load the new ones."""
     sizes = {node: node.memory_info().vms for node in nodes}
     return lambda: any(node.memory_info().vms < size - FREED_BYTES for node, size in sizes.items())
+
+
+def _worker_with_its_tiles(strike: Strike) -> Machine:
+    """One that has given tiles up may hold so few that the others have no room for another."""
+    shares = strike.bed.latest("rebalanced").get("shares", {})
+    workers = [machine for machine in strike.free() if strike.bed.nodes(machine)]
+    return strike.choose([machine for machine in workers if shares.get(machine.name, 1) >= 1])
 
 
 def _await_step(strike: Strike, step: str, nodes: list[psutil.Process]) -> None:
@@ -51,7 +59,7 @@ def strike_while_moving(strike: Strike):
 
     That fault is announced under its own name, so the checker asks of it what it always does.
     """
-    scenario, machine = strike.bed.scenario, strike.worker()
+    scenario, machine = strike.bed.scenario, _worker_with_its_tiles(strike)
     if scenario.staleness or scenario.predicts_links or scenario.tight or scenario.partitions < 2:
         raise NoTarget
     step = strike.choose(["fetching", "loading", "loading", "moved"])

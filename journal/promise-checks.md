@@ -24,6 +24,72 @@ which also says how to repeat it. Every node is its own process, and every machi
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
+## The twentieth check
+
+**No record had a wrong bit, a lost epoch or a passed cap.** Those that failed did so on time and on messages, and are in bold.
+The runs shared five cores, three at a time, on a host of 32 whose load was 30 to 490. The first table is of a6e29535.
+
+| run, seed | faults | minutes | dealt | epochs | verdict |
+|---|---|---|---|---|---|
+| audit `moving` 88103, as it had failed | moves, freezes, slowness | 6.6 | 27 | 557 | **failed** again: no tile left a slow machine in 120 s |
+| the same, after a first change of the audit | | 6.7 | 23 | 725 | **failed** likewise |
+| the same, after the second | | 6.4 | 45 | 953 | held, with 32 moves |
+| audit `moving` 77082, with a line that prints the paces | short freezes | 0.7 | 3 | 84 | held |
+| audit `links-racks` 77001 | `--harsh` | 7.8 | 22 | 351 | held |
+| requests 88201, learned embeddings, as it had failed | all kinds | 7.4 | 20 | 480 | held; the gap was 7.6 s |
+| requests 77071, that job | a link of 6 Mbit/s | 4.7 | 12 | 270 | **broken**: twice over 10 s with no epoch, and one false stall |
+| requests 77072, that job with no client but `status` | the same | 4.8 | 13 | 360 | held |
+| requests 77031: tiles that keep moving, int8, two stages, racks, relays | all kinds | 7.3 | 20 | 810 | held, with 6 moves |
+| requests 77051: sampled steps, SOAP, int8, two stages, racks | six in the steps, then all kinds | 6.8 | 16 | 720 | **failed** four checks in the steps; see below |
+| requests 77061: begun by 0.2.0 and upgraded after a power cut; embeddings, int8, racks | in pairs | 7.4 | 29 | 330 | held |
+
+*Requests* are records of seven clients, with a checker that is not the audit's. Scripts aimed at the last fixes and at import:
+
+| what, seeds | outcome |
+|---|---|
+| A site's etcd fills between an epoch's commit and its publication, and all that epoch's copies rot (a20422ed). 77011, 77013 and 77014: plain, with embeddings, and with stages, staleness and int8 | All six times the run went on with the reference's bits. 0.2.0 (77012) ended and asked for `--redo-lost-epochs`. |
+| The latest epoch rots on every agent, and only the run's folder has it. An agent may be killed or frozen as `train` or `predict` starts (65f153a0). 77021 and 77022 | All 20 commands succeeded, with the same bits. |
+| Four hosts share imports of tables, with pairs, folds and `--like`, while their disks lose power, fill and rot, and they are cut off, paused and killed. 77041 | 9 imports through 44 faults gave the dataset of one process. 652 reads meanwhile saw only the old or the new. The script's own filler kept one disk full from the third on. |
+
+### Why `moving` 88103 failed
+
+The audit was wrong. Earlier faults had left the victim with 5 of its 12 tiles. The others had 15 of 12, 13 of 11 and 14 of 12, the last with a short tile among its own, so one more would have taken any past a quarter.
+`strike_while_moving` still asked for a move. It now chooses among the machines that have all their tiles, and asks the same of those in the same time.
+
+The first change waited up to 30 s for the victim to get its tiles back, and it did not get them. Epochs took no longer for that, as links set their pace.
+In four trials with the paces printed, the tiles were back within 3 s. A guess is that the freeze before had been taken for a slow link, which is tried again ever more rarely. It is a known issue.
+
+The missing `slow` event is [the product's fault](bugs/slow-machine-not-named-again.md).
+
+### Why 88201 had 12.2 s with no epoch
+
+The link was full. The switch's counters were read twice a second in 23 faults that capped one machine's link at 6 Mbit/s:
+
+| clients | faults | longest gaps between saves | what the link carried in those |
+|---|---|---|---|
+| all seven | 11 | 12.6, 11.8 and 10.3 s | 8.0, 8.5 and 6.9 MB, nearly always at the full rate, with 773 to 1,839 drops |
+| only `status` | 12 | 8.0, 5.1 and 4.9 s | 4.7 MB in the first. A usual gap had about 2 MB |
+
+So no timer or backoff is at fault. Exports share the link with the run, and work that moves is no stall. The counters cannot tell exports from packets that were sent twice.
+The false stall came 10 s into the longest gap, and called the link cut. Both are known issues, and only the first has an expected failure.
+
+### Faults during sampled steps
+
+Three of the four failed checks ask for an epoch while none is due. The fourth is that Ctrl-C in the steps logs no `stopped`, though the command says what it has done.
+A stall that is logged in the steps also stays open until the nodes run, which was 112 s after the fault. The checker was not changed. Epoch 0 and all later ones had the reference's bits.
+
+### Earlier records of this code
+
+Other testers made these, on builds from 7b10af4e to 8775f11f.
+
+| runs | outcome |
+|---|---|
+| nine audits, with 222 faults and 4,806 epochs | Eight held. `moving` 88103 **failed**. |
+| requests 88202 and 9101 | held |
+| requests 88201, and 9102 three times | **broken** by a link of 6 Mbit/s: three gaps of 11 to 13 s, and three false stalls. Twice in 9102 a new plan restarted nodes beside a short cut, which the checker does not allow for. |
+| requests 9103 and 9141 | **broken**: a `train` that was cut off reported a stall while epochs were saved, which is known |
+| requests 9142, also on 0.2.0 | **broken** likewise when only one machine was cut from `train`, which 9c0d7c33 mended |
+
 ## After the last fixes of 0.2.0
 
 These ran on 751a9015, which lacks only the fix that the soak led to, beside the whole test suite, at a load of 40 to 120 on 32 cores. None had a wrong bit, a lost epoch or a passed cap.

@@ -587,3 +587,7 @@ Those that are still open are also in the [known issues](../../docs/known-issues
 ## Sums on arrival
 
 - [An exchange ended with rows unfinished](rows-left-unfinished.md)
+
+## The twentieth check
+
+- [A machine that makes epochs six times as long is not named (open)](slow-machine-not-named-again.md)

@@ -11,3 +11,5 @@ The rest is its disk, which in the simulation puts each piece of work off by ano
 Roll calls that overlap would save up to 2 s of a gap. They would make it rarer and no more, so they were not built.
 
 **Test.** `nor_do_ten_seconds_pass_between_its_saves` in `crates/simulation/tests/scenarios.rs` is expected to fail. With disks that put nothing off, the same scenario passes in every phase.
+
+**A full link does the same.** [The twentieth check](../promise-checks.md#the-twentieth-check) measured that, and `tests/test_full_links.py` is expected to fail for it.

@@ -190,6 +190,15 @@ mod tests {
         assert!(after(it, 11.0, HEALTHY).is_empty() && it.lasting().is_empty());
     }
 
+    /// A known issue. Every window in which a machine is slow puts off its next naming, whatever it costs.
+    #[test]
+    #[should_panic(expected = "not named again")]
+    fn a_machine_that_was_named_for_little_is_named_again_when_it_costs_much() {
+        let it = &mut Stragglers::default();
+        assert_eq!((0..3).flat_map(|_| after(it, 12.0, [5.0, 7.0, 5.0, 10.0])).count(), 1);
+        assert!((0..50).any(|_| !after(it, 51.0, [5.0, 50.0, 5.0, 10.0]).is_empty()), "not named again");
+    }
+
     #[test]
     fn slow_cores_that_hide_behind_the_links_are_not_named() {
         let it = &mut Stragglers::default();

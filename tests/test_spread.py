@@ -108,12 +108,20 @@ def test_one_good_copy_of_each_shard_is_enough_though_no_machine_is_without_a_ba
 class Machines:
     """Agents that are started by hand, for a job that is under way."""
 
-    def __init__(self, lab: Lab, job: Job, names: str):
+    def __init__(self, lab: Lab, job: Job, names: str, spares: str = ""):
         self.lab, self.underway = lab, Underway(lab, job)
         address, credentials = self.underway.train.join_address(), job.run.folder / "credentials"
         join = ["agent", "--join", address, "--credentials", credentials]
-        self.agents = {it: lab.start(*join, "--name", it, "--dir", lab.folder / it) for it in names}
-        self.underway.save_more()
+        self.agents = {}
+        # Whichever machines come first get the nodes.
+        for wave in filter(None, [names, spares]):
+            for name in wave:
+                self.agents[name] = lab.start(*join, "--name", name, "--dir", lab.folder / name)
+            self.underway.wait_for("the agents", self.have_joined)
+            self.underway.save_more()
+
+    def have_joined(self) -> bool:
+        return all(self.underway.pids("agent", machine=it) for it in self.agents)
 
     def take(self, names: str, with_notice: bool) -> None:
         before = len(self.underway.job.run.events())
@@ -133,7 +141,7 @@ class Machines:
 @pytest.mark.parametrize(("names", "with_notice"), [(["b", "c"], False), (["bc"], True)])
 def test_rows_outlive_their_owner_and_its_partner(lab, names, with_notice):
     job = with_table(lab, **grid(4, 1, machines=4, **MANUAL))
-    machines = Machines(lab, job, "abcdef")
+    machines = Machines(lab, job, "abcd", spares="ef")
     for together in names:
         machines.take(together, with_notice)
     machines.underway.conclude()

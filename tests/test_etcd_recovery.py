@@ -11,7 +11,7 @@ import pytest
 
 import graphs
 from faults import Underway, await_status, status
-from harness import grid, held_port, kill_with_descendants, wait_until
+from harness import freeze, grid, held_port, kill_with_descendants, wait_until
 from sites import MANUAL, Site
 from test_hindered_nodes import drop_calls_to, needs_nftables
 from test_passes import end, job_by_hand, join
@@ -147,9 +147,7 @@ def suspend(site: Site, names: str) -> list[psutil.Process]:
     """Takes these machines out of hearing, as a cut would."""
     away = [psutil.Process(site.agents[name].pid) for name in names]
     away += [child for supervisor in away for child in supervisor.children(recursive=True)]
-    for process in away:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.suspend()
+    freeze(away)
     return away
 
 

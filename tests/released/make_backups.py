@@ -1,7 +1,9 @@
-"""Makes `backups.tar.xz`, as `make` does its archive, but with the release that brought backups:
+"""Makes an archive as `make` does, but with a release that has backups:
 
-STRATUM_BIN=RELEASE/.venv/bin/stratum PYTHONPATH=RELEASE/python:tests \
-    python -m released.make_backups /var/tmp/stored
+    STRATUM_BIN=RELEASE/.venv/bin/stratum PYTHONPATH=RELEASE/python:tests \
+        python -m released.make_backups /var/tmp/stored NAME
+
+The third release made the archive `backups`. Later ones are named by their version, as `0.2.0`.
 """
 
 import shutil
@@ -14,10 +16,9 @@ from harness import Job
 
 from .make import EPOCHS, built_in, interrupt, note_results, traced, with_datasets, without_keys
 
-ARCHIVE = Path(__file__).with_name("backups.tar.xz")
 
-
-def main(folder: Path) -> None:
+def main(folder: Path, name: str) -> None:
+    target = Path(__file__).resolve().with_name(f"{name}.tar.xz")
     lab = with_datasets(folder)
 
     def backed_up(name: str, dataset: str = "classes", **training: object) -> Job:
@@ -41,9 +42,9 @@ def main(folder: Path) -> None:
     for job in [*jobs, crashed]:
         note_results(lab, job)
     note_results(lab, successor, "--from", "float32")
-    with tarfile.open(ARCHIVE, "w:xz") as archive:
+    with tarfile.open(target, "w:xz") as archive:
         archive.add(folder, ".", filter=without_keys)
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    main(Path(sys.argv[1]), sys.argv[2])

@@ -15,10 +15,15 @@ from harness import Job, Lab, Run
 from test_foreign_runs import edit_assignment
 
 RUNS = ["float32", "int8", "stale", "embeddings", "traced", "interrupted", "crashed"]
+# What `make_backups` made with the third release, and with 0.2.0.
+ARCHIVES = ("backups", "0.2.0")
 BACKED_UP = [
-    f"backups/{it}" for it in ("float32", "embeddings", "restored", "successor", "crashed")
+    f"{archive}/{it}"
+    for archive in ARCHIVES
+    for it in ("float32", "embeddings", "restored", "successor", "crashed")
 ]
-RUNS += [*BACKED_UP, "backups/int8", "backups/int16", "backups/traced"]
+RUNS += BACKED_UP
+RUNS += [f"{archive}/{it}" for archive in ARCHIVES for it in ("int8", "int16", "traced")]
 
 
 def unpack(lab: Lab, name: str) -> tuple[Run, int, list[tuple]]:

@@ -1,4 +1,4 @@
-"""Planning a model that is very deep."""
+"""Planning a model that is very deep, or for very many partitions."""
 
 import json
 import os
@@ -57,3 +57,18 @@ def test_thousands_of_layers_are_planned_with_little_memory(lab):
 def test_the_most_layers_that_a_job_may_have_are_planned_in_seconds(lab: Lab) -> None:
     job = deep_job(lab, 10_000).update(cluster={"nodes": 4, "memory": "2GB"}, plan={"stages": 2})
     lab.run("sh", "-c", 'ulimit -t 3 && exec "$@"', "sh", lab.binary, "plan", job)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it searches, and keeps no mirror")
+def test_a_search_for_mirrors_that_cannot_pay_is_skipped(lab: Lab) -> None:
+    """With `hub_degree` given, the same plan takes a second of processor time."""
+    lab.stratum(
+        "generate", dataset := lab.fresh("dataset"), "--vertices=260000", "--hubs=4", "--features=4"
+    )
+    machines = {"launcher": "manual", "listen": "127.0.0.1:7712", "machines": 1000, "cores": 64}
+    sizes = {"memory": "240GB", "machine_memory": "240GB", "disk": "0GB"}
+    speeds = {"core_gflops": 165, "link_rate": "25Gbit/s"}
+    job = lab.job(dataset, **grid(1000, 1, **machines, **sizes, **speeds))
+    model = {"kind": "gcnii", "num_layers": 48, "hidden_channels": 256}
+    job.update(model=model, training={"precision": "int8"})
+    lab.run("sh", "-c", 'ulimit -t 8 && exec "$@"', "sh", lab.binary, "plan", job)

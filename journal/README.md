@@ -159,6 +159,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [audit-of-pauses](audit-of-pauses.md): the audit of the rebuilt control plane, and the review of its tests.
 - [audit-of-the-engine](audit-of-the-engine.md): the audit of delta coding, listed mirrors and split embeddings, on one host and on real machines.
 - [promise-checks](promise-checks.md): checking the promises against recorded runs.
+- [last-checks](last-checks.md): the scripts of earlier bugs, odd jobs, the census and the files of earlier releases, after the exchange and import were redesigned.
 - [removals](removals.md): every place that removes something that was saved.
 - [giving-back](giving-back.md): giving machines back.
 - [hunt-through-python](hunt-through-python.md): a hunt for wrong answers through the Python API.

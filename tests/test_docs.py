@@ -74,7 +74,7 @@ def test_every_key_of_the_placement_is_documented(lab, table, page):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="some of the planner's times are too short"
+    strict=True, raises=AssertionError, reason="the probe cannot tell how crowded the hosts are"
 )
 def test_the_times_measured_on_real_machines_were_predicted_within_15_percent():
     runs = json.loads((ROOT / "benchmarks/scaling.json").read_text())

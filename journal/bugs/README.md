@@ -105,6 +105,7 @@ Those that are still open are also in the [known issues](../../docs/known-issues
 - [D26: Under Ray, Ctrl-C could keep the machines for good](ray-keeps-machines.md)
 - [D27: A stall in a check named no node, and capped links were called cut](stall-in-a-check-names-no-node.md)
 - [D27: Capped links were called cut](capped-links-called-cut.md)
+- [A founder of etcd got a successor in the run's first second](founder-gets-a-successor.md)
 
 ## A job did not fit, or crashed
 

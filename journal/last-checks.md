@@ -12,6 +12,8 @@
 
 The three seeds, 8110001, 8110006 and 8110142, drew `STRATUM_ISA=portable`, and were still saving epochs after the sweep's 90 s. Given 400 s, all three pass.
 
+Some small fixes came later. On a quick build of 0ebdabec, the 29 scripts about losses were run again: 28 were right, and so was the changed copy of the other, `dropped_disk_gives_a_wrong_dataset`.
+
 ## The scripts that were not right
 
 The first run was started under `nohup`, so SIGHUP and SIGINT were ignored, and it lacked a build of 075f0b3 for one script. That is why there was a second. Each ran four scripts at once, beside the census or the sweep.

@@ -60,7 +60,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [prices](prices.md): a fitted price for each kind of operation.
 - [time](time.md): an epoch's time on separate machines, and what the probe must measure.
 - [shares-follow-speed](shares-follow-speed.md): moving tiles between two epochs, the rule for shares, and what holds 128 machines back.
-- [what-a-pace-is](what-a-pace-is.md): why the first rule for shares gained little, and how the second weighs cores against links.
+- [what-a-pace-is](what-a-pace-is.md): why the first rule for shares gained little, how the second weighs cores against links, and what it gains.
 - [replanning](replanning.md): changing the plan while a run trains.
 - [supply](supply.md): getting the graph to machines that share no file system.
 

@@ -3,7 +3,27 @@
 **Decision.** Cores are judged only by their computing, for the work that the planner prices. A link is judged only by the lateness in which it stands out.
 An epoch is taken to last the cube root of the sum of the cubes of the busiest cores' and the busiest link's times, and the shares are those that make it shortest. [The first rule](shares-follow-speed.md) added computing and lateness. No bit changes.
 
-**It makes fewer moves and gives a recovered machine its tiles back, but a gain in speed is not shown.** One machine runs at half speed, and another every eight epochs. The rules ran in turns, with the same hashes.
+**Moving tiles is 1.37 times as fast as `replan = false`** when one machine of eight runs at half speed, and another every eight epochs. It keeps 81% of the undisturbed rate by the median, where the goal was 78%. One turn of three missed that.
+
+| three turns | `replan = false` | default |
+|---|---|---|
+| slowed: s an epoch, the mean of 24 | 8.71, 8.73, 8.32 | **6.10, 6.33, 6.34** |
+| undisturbed, just before: the mean of 8 | 5.44, 5.10, 5.42 | 4.93, 5.25, 4.83 |
+| the rate kept | 62.5%, 58.4%, 65.1% | **80.7%, 82.9%, 76.1%** |
+| the slowed run's moves, where 3 would do | none | 4, 5, 4 |
+| the undisturbed run's moves, in 10 epochs | none | 2, 3, 2 |
+
+That is `benchmarks/goodput.py FOLDER shares_healthy shares_slowness_moves` at cf57b657, with `replan = false` added to its job for the first column, which ran first in each turn.
+The host was an EPYC of 32 virtual cores that ran nothing else, and they waited under a second a turn for real ones. All twelve runs have the same hashes, and none stalled or took a new plan. The reference was not run.
+
+- **The gain is far beyond the noise, but the margin over the goal is not.** Undisturbed epochs took 4.0 to 6.7 s even on this host. Against the fastest undisturbed run, the three turns kept 79%, 76% and 76%.
+- **One move relieves the slow machine,** to a share of 0.39 to 0.53. The epoch of a change takes 7.5 to 10.4 s, and the next 5.0 to 6.6. The pauses took 0.12 to 0.33 s.
+- **An undisturbed run is not left alone.** Each took 12% to 18% of one machine's tiles and gave them back within three epochs. No cost shows, since the two columns' ranges overlap.
+- **This is a kind case.** Each change comes just after a save, and the links have no cap. On 11 separate machines, [moves neither gained nor lost](final-figures.md#moving-tiles-neither-gains-nor-loses-on-11-machines).
+
+## Against the first rule
+
+**The second rule makes fewer moves and gives a recovered machine its tiles back, but a gain in speed over the first is not shown.** The rules ran the same trial in turns, with the same hashes.
 
 | | first rule | second rule |
 |---|---|---|
@@ -17,7 +37,7 @@ An epoch is taken to last the cube root of the sum of the cubes of the busiest c
 Both hosts were too noisy to judge the goal of 78%. On the first, the undisturbed run went on beside the other and took 5.2 to 6.7 s an epoch, so both rules seemed to keep an impossible 87% to 99%.
 On the second, other work moved an undisturbed epoch between 1.8 and 4.5 s.
 
-**On separate machines it has run, but [not against `replan = false`](packets-or-waits.md#where-the-time-goes).** By the traces below, moving tiles can gain about a tenth there on 11 machines, and no more.
+By the traces below, moving tiles can gain about a tenth on 11 separate machines, and no more.
 
 ## Where the rest went
 

@@ -21,6 +21,7 @@ which also says how to repeat it. Every node is its own process, and every machi
 | twelfth | 2e455aa | 5 | 15 | 48 of 19 kinds | 1,879 | 6,395 | 58 of 197 |
 | thirteenth | 945dc4dd to a76fd9ed, and its fixes | 10 | 57 | 132 | 2,678 | 14,826 | P201 of five new rows |
 | sixteenth | c41b5eb9 to 5d87a9c0 | 18 | 92 | 210 | 7,701 | 29,390 | none anew |
+| twentieth | a6e29535 and 0ebdabec | 24 | 145 | 490 | 12,514 | not added up | 71 of 277 |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
@@ -42,14 +43,35 @@ The runs shared five cores, three at a time, on a host of 32 whose load was 30 t
 | requests 77031: tiles that keep moving, int8, two stages, racks, relays | all kinds | 7.3 | 20 | 810 | held, with 6 moves |
 | requests 77051: sampled steps, SOAP, int8, two stages, racks | six in the steps, then all kinds | 6.8 | 16 | 720 | **failed** four checks in the steps; see below |
 | requests 77061: begun by 0.2.0 and upgraded after a power cut; embeddings, int8, racks | in pairs | 7.4 | 29 | 330 | held |
+| requests 77062: begun by 0.2.0 and upgraded after Ctrl-C; two stages, staleness, int8 | all kinds | 6.7 | 26 | 1,200 | held |
+| requests 77032: tiles that keep moving, parking, SOAP | in pairs | 6.9 | 26 | 330 | **broken** once by the known stall of a `train` that is cut off; 25 moves |
+| requests 77052: sampled steps, two stages, staleness | six in the steps, then all kinds | 4.2 | 16 | 990 | **failed** four checks in the steps |
+| requests 77091: embeddings, three copies of 40 kept epochs | rot, pauses, old disks | 6.5 | 17 | 300 | held |
+| audit `umpired` 77002 | the usual | 5.7 | 21 | 368 | held |
+| audit `relayed-int8` 77003 | in moves, racks, frames, blackouts | 7.1 | 18 | 289 | held, with 12 moves |
+| audit `pipeline` 77004 | `--harsh` | 6.6 | 23 | 446 | held |
+| audit `grid` 77005, Ray | the usual | 6.5 | 16 | 1,066 | **failed** "no silent stall" once; see below |
 
-*Requests* are records of seven clients, with a checker that is not the audit's. Scripts aimed at the last fixes and at import:
+The last runs are of 0ebdabec, built with the `quick` profile. It has the last change of the product's code before this entry.
+
+| run, seed | faults | minutes | dealt | epochs | verdict |
+|---|---|---|---|---|---|
+| audit `triplets` 77101 | `--harsh` | 6.6 | 18 | 600 | held |
+| audit `moving` 77107 | in moves, frames, power, cuts | 5.6 | 26 | 392 | held, with 11 moves |
+| audit `triplets` 77106, Slurm | the usual | 6.0 | 18 | 323 | **broken**: commands gave one epoch during a stall; see below |
+| requests 77102, as 77061 but upgraded after Ctrl-C | in pairs | 6.2 | 22 | 300 | **broken** once by the known stall of a `train` that is cut off |
+| requests 77109, as 77031 | all kinds | 3.9 | 13 | 270 | **failed** once: the run grew back 1.2 s after its coordinator was killed, and the checker laid that restart to the kill |
+
+*Requests* are records of seven clients, with a checker that is not the audit's. Scripts aimed at the last fixes and at import, of which the seeds from 77103 ran on 0ebdabec:
 
 | what, seeds | outcome |
 |---|---|
-| A site's etcd fills between an epoch's commit and its publication, and all that epoch's copies rot (a20422ed). 77011, 77013 and 77014: plain, with embeddings, and with stages, staleness and int8 | All six times the run went on with the reference's bits. 0.2.0 (77012) ended and asked for `--redo-lost-epochs`. |
-| The latest epoch rots on every agent, and only the run's folder has it. An agent may be killed or frozen as `train` or `predict` starts (65f153a0). 77021 and 77022 | All 20 commands succeeded, with the same bits. |
-| Four hosts share imports of tables, with pairs, folds and `--like`, while their disks lose power, fill and rot, and they are cut off, paused and killed. 77041 | 9 imports through 44 faults gave the dataset of one process. 652 reads meanwhile saw only the old or the new. The script's own filler kept one disk full from the third on. |
+| A site's etcd fills between an epoch's commit and its publication, and all that epoch's copies rot (a20422ed). 77011, 77013, 77014 and 77104: plain, with embeddings, and with stages, staleness and int8 | All eight times the run went on with the reference's bits. 0.2.0 (77012) ended and asked for `--redo-lost-epochs`. |
+| The latest epoch rots on every agent, and only the run's folder has it. An agent may be killed or frozen as `train` or `predict` starts (65f153a0). 77021, 77022 and 77103 | All 30 commands succeeded, with the same bits. |
+| Four hosts share imports of tables, with pairs, folds and `--like`, while their disks lose power, fill and rot, and they are cut off, paused and killed. 77041, 77042 and 77108 | 19 imports through 97 faults gave the dataset of one process. 1,506 reads meanwhile saw only the old or the new. In 77041 the script's own filler kept one disk full, and 77108 twice failed to start by the script's fault. |
+| The host loses power once or twice around the end of the sampled steps. 77053 and 77105 | All 40 runs had the reference's bits, 14 of them from a result that had been kept. 77053 was first run with a script that read the wrong log, and so **failed** throughout. |
+| One of three epochs of 200 MB rots (a8aef659) | It was repaired after 52 s. |
+| The tests that P256 to P277 name, but for the simulation's, and `tests/released` | 110 passed, and one failed as expected. |
 
 ### Why `moving` 88103 failed
 
@@ -75,8 +97,16 @@ The false stall came 10 s into the longest gap, and called the link cut. Both ar
 
 ### Faults during sampled steps
 
-Three of the four failed checks ask for an epoch while none is due. The fourth is that Ctrl-C in the steps logs no `stopped`, though the command says what it has done.
+In each of the two records, three of the four failed checks ask for an epoch while none is due. The fourth is that Ctrl-C in the steps logs no `stopped`, though the command says what it has done.
 A stall that is logged in the steps also stays open until the nodes run, which was 112 s after the fault. The checker was not changed. Epoch 0 and all later ones had the reference's bits.
+
+### Under Ray and Slurm
+
+In 77005 the checker was wrong, and was not changed. An epoch was logged just as `train`'s host lost power, and the observer first read that line when the disk was back.
+The checker took it for a sign that `train` ran, though nobody typed that command for another 16.8 s. `status` showed the machines training all the while.
+
+In 77106 a machine lost power 0.04 s after the copies of epoch 201 were made. `status` and `export` gave that epoch during the stall, and the log had it only after `resumed`, with the reference's bits.
+That fits the [known issue](../docs/known-issues.md#what-commands-tell) for Slurm. The commit logs that the audit reads got the record 1.1 s after the fault, and the record does not show when etcd took it.
 
 ### Earlier records of this code
 

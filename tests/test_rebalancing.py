@@ -73,6 +73,7 @@ def test_machines_fetch_the_tiles_that_move_and_a_fault_leads_back_to_the_plan(
     with throttled([it.pid for it in nodes_of(agents[1])], share=0.2):
         await_relief(underway, "b")
         underway.save_more()
+        assert not underway.run.events("stalled")
         before = len(underway.run.events())
         nodes_of(agents[0])[0].kill()
         underway.await_recovery(before)
@@ -110,6 +111,8 @@ def test_tiles_that_move_leave_the_disk_that_the_plan_needs(lab: Lab) -> None:
     underway.save_more()
     nodes = {it.pid for it in psutil.Process(agents[0].pid).children(recursive=True)}
     with throttled(list(nodes & set(underway.pids("node"))), share=0.2):
+        # An early move may have relieved m0 already, and it must still be slow for a whole epoch.
+        underway.save_more(2)
         underway.wait_for("m0 to be relieved", lambda: [1, *shares_of(underway, "m0")][-1] < 1)
     underway.save_more()
     assert max(shares_of(underway, "m2") + shares_of(underway, "m3")) <= 1

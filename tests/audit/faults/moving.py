@@ -30,10 +30,15 @@ def _watch_for_freed_rows(nodes: list[psutil.Process]) -> Callable[[], bool]:
 
 
 def _worker_with_its_tiles(strike: Strike) -> Machine:
-    """One that has given tiles up may hold so few that the others have no room for another."""
-    shares = strike.bed.latest("rebalanced").get("shares", {})
+    """One that has given tiles up may hold so few that the others have no room for another.
+
+    The fullest then takes its place, with no second draw, so that a seed fixes the step and blow.
+    """
+    shares, drawn = strike.bed.latest("rebalanced").get("shares", {}), strike.worker()
+    if shares.get(drawn.name, 1) >= 1:
+        return drawn
     workers = [machine for machine in strike.free() if strike.bed.nodes(machine)]
-    return strike.choose([machine for machine in workers if shares.get(machine.name, 1) >= 1])
+    return max(workers, key=lambda machine: shares.get(machine.name, 1))
 
 
 def _await_step(strike: Strike, step: str, nodes: list[psutil.Process]) -> None:

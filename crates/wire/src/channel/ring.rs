@@ -57,7 +57,7 @@ use proptest::test_runner::{Config, RngSeed};
 
 #[cfg(test)]
 proptest::proptest! {
-    #![proptest_config(Config { rng_seed: RngSeed::Fixed(0), ..Config::default() })]
+    #![proptest_config(Config { cases: 20_000, rng_seed: RngSeed::Fixed(0), ..Config::default() })]
 
     #[test]
     fn it_keeps_its_bytes_as_it_grows(before in 1..100usize, kept in 0..50usize, added in 0..50usize) {

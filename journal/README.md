@@ -123,7 +123,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [one-authority](one-authority.md): publishing the saved epoch in etcd, typed stalls, and what `train` still does.
 - [packets](packets.md): why 1,000 nodes had become twice as slow: small frames, etcd's readers, and a storm of handshakes.
 - [packets-or-waits](packets-or-waits.md): what packets and waits cost on 128 machines, umpires, and where the time goes there.
-- [final-figures](final-figures.md): more turns against the release on 11 and 128 machines, in int8 too, and with tiles that do not move.
+- [final-figures](final-figures.md): more turns against the release on 11 and 128 machines, in int8 too, with tiles that do not move, and on one host.
 - [new-etcd](new-etcd.md): when a new etcd may be founded.
 - [old-members-after-a-blackout](old-members-after-a-blackout.md): a member of etcd may vote from an old disk.
 - [saving](saving.md): where a checkpoint's copies go.

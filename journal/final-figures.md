@@ -56,3 +56,22 @@ They stay the default, since they [gain a third beside a machine that stays slow
 It promised 6% to 19% too much on 11 machines with the defaults, and 11% too much in int8. **On 128 machines in float32 it promised 49% and 57% too much,** where the goal was 25%.
 It promised the same 38 or 39 s on a crowded day that took 36 and on this one, so its short probe does not tell such days apart. We left its price of packets alone, since a lower one would only move the error to the crowded days.
 It gave 128, 105 and 62 of the machines a share. The runs on 128 and on 105 took the same time; whether int8 would be faster on more than 62 was not tried.
+
+## 128 machines on one host
+
+**Emulated on one host, the main job is 1.1 to 1.2 times as fast as b704d41e, where the goal was 2.** That compares the three runs in which the host was quiet.
+
+| in the order in which they ran | the second epoch, s | to the first save, s | the mean node's wait for links, s | core-seconds that the host took |
+|---|---|---|---|---|
+| b704d41e | not finished in 420 s | | | 2,315 |
+| ec675bdb | 126.0 | 153 | 75 | 626 |
+| b704d41e | 158.2 | 180 | 115 | 1,082 |
+| ec675bdb | **99.5** | 123 | 59 | 12 |
+| b704d41e | **112.8** | 132 | 75 | 31 |
+| ec675bdb | **95.4** | 118 | 56 | 4 |
+
+The job is that of `benchmarks/main_job.py --epochs 2`, with 128 machines and nodes of 800 MB, pinned to 128 x 1 with one thread, on an EPYC of 32 virtual cores. Both builds read the release's import of the stand-in.
+The five runs that finished have the hash 96d8e6bf, and none stalled, moved tiles or took a new plan. The first run's log was not kept.
+
+An epoch sends 309 GB, for the release's 312. From start to end, the quiet runs kept 26 to 28 of the 32 cores busy, and took 5,930 and 6,040 core-seconds for the release's 6,520.
+So on this host only less work would gain much.

@@ -2,20 +2,21 @@
 
 **Decision.** With `sampled_steps`, the command trains the reference on small subgraphs, and the cluster starts from the result. The exchange, the protocol and the four promises know nothing of it.
 
-| on a tenth of the stand-in | sampled steps and one exact epoch | exact Adam's best in 400 s | times sooner to that score |
+| on a tenth of the stand-in | sampled steps and one exact epoch | exact Adam's best | times sooner to that score |
 |---|---|---|---|
-| GCNII 32 x 128 | 90.6% at 123 s | 88.2% | over 3.3 |
-| the same, mixing 0.6 | 56.9% at 136 s | 57.3% | 2.3 |
-| residual SAGE 28 x 128 | 99.5% at 158 s | 56.0% | over 2.5 |
-| the same, mixing 0.6 | 75.3% at 163 s | 34.2% | over 2.5 |
+| GCNII 32 x 128 | 90.6% at 222 s | 88.9% in 404 s | over 1.8 |
+| the same, mixing 0.6 | 56.9% at 227 s | 55.9% in 221 s | about 1.1, since Adam needs some four epochs more |
+| residual SAGE 28 x 128 | 99.5% at 201 s | 94.0% in 401 s | over 2.0 |
+| the same, mixing 0.6 | 75.3% at 203 s | 25.6% in 216 s | not known |
 
-[The manual](../docs/time-to-score.md#what-it-gains) has the method and the other contestants. The bar for building it was two times. Of the goals:
+These are one run each of ec675bdb, which takes [each step twice](#flipped-bits). [The manual](../docs/time-to-score.md#what-it-gains) has the method and the other contestants.
+The bar for building it was two times, which [the first timing](#the-first-timing) passed on all four. **Now that is shown only on one, and GCNII with mixing 0.6 misses it.** Of the goals:
 
 | goal | outcome |
 |---|---|
-| 99% of the gain of 100 well-tuned epochs of Adam, five times sooner | **Not shown.** Adam was cut off after 33 to 41 epochs. Another run of GCNII had 88.5% at best in 59. 100 epochs would take 6 to 9 times as long as the steps, so it is likely on three of the four, and unlikely for GCNII with mixing 0.6. Higher rates were no better in 25 epochs: 55.6% for that one at 0.06, and 33% for the residual model at 0.003. |
+| 99% of the gain of 100 well-tuned epochs of Adam, five times sooner | **Not shown, and unlikely.** Adam was cut off after 22 to 66 epochs. 100 epochs would take only 3 to 4 times as long as the steps. Higher rates were no better in 25 epochs: 55.6% for that one at 0.06, and 33% for the residual model at 0.003. |
 | the same on the whole stand-in | Only the steps were run: 93.1% with the built-in GCNII. |
-| twice as soon as PyG's best sampler | **Missed or not shown.** Neighbour sampling had 88.8% at 100 s, and 96.0% at 92 s. |
+| twice as soon as PyG's best sampler | **Missed.** Neighbour sampling had 88.8% at 100 s, and 96.0% at 92 s. |
 | Cora and PubMed within a point | **Missed on Cora:** 84.2, 84.0 and 82.7 with Adam, and 81.6, 82.7 and 81.9 with SOAP, against 85.4, 84.3 and 85.4. All the usual epochs after the steps gave 84.5, 85.2 and 84.3. Met on PubMed. |
 
 ## The problem
@@ -72,7 +73,7 @@ and every thread computes the known bits, since a processor that always slips wo
 | planned memory, MB | 317 | 634 |
 | the hash of epoch 1 | `7ab7e1fd` | `7ab7e1fd` |
 
-All the times above this section are from before that.
+The 0.22 core-seconds and the memory in the section above are from before that.
 
 | option | outcome |
 |---|---|
@@ -83,6 +84,23 @@ All the times above this section are from before that.
 
 An error of only one trainer counts as a flip, since a flipped exponent often shows as a loss that is not finite.
 `test_a_bit_that_flips_in_a_steps_activations_costs_only_time` flips bits in a live `stratum train`. The build before it ran on with no word.
+
+## The first timing
+
+Each step was then taken once. The runs used the same cores and commands as the table at the top, and had the same scores, epoch for epoch.
+
+| | GCNII | with mixing 0.6 | residual | with mixing 0.6 |
+|---|---|---|---|---|
+| **sampled steps with SOAP, and one exact epoch** | **90.6% at 123 s** | **56.9% at 136 s** | **99.5% at 158 s** | **75.3% at 163 s** |
+| exact epochs of Adam, at about that time | 72.4% at 133 s | 42.5% at 129 s | 11.1% at 152 s | 9.1% at 164 s |
+| their best in 400 s, which is 33 to 41 epochs | 88.2% | 57.3% | 56.0% | 34.2% |
+| exact epochs of SOAP, after 7 to 9 | 22.6% at 88 s | 13.7% at 84 s | 21.8% at 89 s | 15.0% at 89 s |
+
+That read as 2.3 to over 3.3 times sooner. On the whole stand-in, 1,000 steps took as long as 1.6 exact epochs, on five cores of a busy host.
+
+- **Taking each step twice costs GCNII 1.7 to 1.8 times the seconds,** and the residual model 1.3 times, on its ten cores. The hosts differed too.
+- **The first timing flattered the steps.** Adam ran in a turn of its own, in which the virtual cores waited 346 s for real ones, and the steps in one where they waited 6 s.
+  The second timing ran them side by side, with waits of 26 s at mixing 0.2 and 14 s at 0.6. Adam then took 54 and 66 epochs in 400 s, for 41 and 36.
 
 ## Running statistics of a rare kind
 

@@ -232,7 +232,9 @@ def test_a_bucket_gets_little_but_the_dataset(lab, proxy):  # noqa: F811
     assert max(written.values()) == 1, "a server makes the writers of one name take turns"
     leader.kill()
     leader.wait()
-    assert "finding communities" not in lab.stratum(*command, "--share").stderr
+    resumed = lab.stratum(*command, "--share").stderr
+    assert "weighing edges" in leader.log.read_text()
+    assert "weighing edges" not in resumed and "finding communities" not in resumed
     assert all("no more work" in worker.finish() for worker in workers)
     assert_whole(lab, proxy.folder / "made")
     size = sum(it.stat().st_size for it in (proxy.folder / "made").iterdir())

@@ -40,6 +40,8 @@ class Relay(BaseHTTPRequestHandler):
         with contextlib.closing(http.client.HTTPConnection(self.server.upstream)) as connection:
             connection.request(self.command, self.path, body, dict(self.headers))
             answer = (response := connection.getresponse()).read()
+        if response.status >= 500:
+            self.server.failed_upstream.append((self.command, self.path))
         if verdict != "drop":
             self.send_response_only(response.status)
             for name, value in response.getheaders():
@@ -65,6 +67,7 @@ def proxy(lab, bucket):  # noqa: F811
         running.socket.listen(128)
         running.upstream = lab.environment["AWS_ENDPOINT_URL"].removeprefix("http://")
         running.rule, running.folder = lambda _: None, bucket
+        running.failed_upstream = []
         lab.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{running.server_port}"
         threading.Thread(target=running.serve_forever).start()
         yield running

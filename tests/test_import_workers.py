@@ -229,6 +229,8 @@ def test_a_bucket_gets_little_but_the_dataset(lab, proxy):  # noqa: F811
     proxy.rule = count
     leader, workers = start_team(lab, 2, *command)
     reach(leader, "ordering communities")
+    # The server may fail a write while it clears an emptied folder, and that write is sent again.
+    written.subtract(path for verb, path in proxy.failed_upstream if verb == "PUT")
     assert max(written.values()) == 1, "a server makes the writers of one name take turns"
     leader.kill()
     leader.wait()

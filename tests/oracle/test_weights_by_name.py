@@ -24,6 +24,12 @@ COUNT, ONCE = 60, stratum.Training(epochs=1)
 X = np.random.default_rng(0).normal(size=(COUNT + 1, 2))
 
 
+@pytest.fixture(autouse=True)
+def own_home(monkeypatch, tmp_path_factory):
+    """A home remembers exported weights by their values, and other tests' biases have the same."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+
+
 def table(lab, header, rows):
     path = lab.fresh("table", ".csv")
     path.write_text("".join(",".join(map(str, row)) + "\n" for row in [header.split(), *rows]))

@@ -26,8 +26,9 @@ def made(lab, *command) -> dict[str, str]:
     return digests(dataset)
 
 
-def reach(process, step: str) -> None:
-    process.wait_for(step, lambda: step in process.log.read_text())
+def reach(process, step: str, *team) -> None:
+    """A process shows no step that others of its `team` have finished before it got there."""
+    process.wait_for(step, lambda: any(step in it.log.read_text() for it in (process, *team)))
 
 
 def large_source(lab) -> Path:

@@ -86,7 +86,7 @@ def test_a_lost_workers_task_is_taken_over(lab, fault):
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_an_import_resumes_without_a_worker_that_is_lost_in_a_task(lab, fault):
     leader, (worker, other) = start_team(lab, 2)
-    reach(leader, "checking edges")
+    reach(leader, "checking edges", worker, other)
     stop_in_a_task(worker)
     leader.send_signal(signal.SIGINT)
     assert "resumes" in leader.finish(code=1)
@@ -103,7 +103,7 @@ def test_an_import_resumes_without_a_worker_that_is_lost_in_a_task(lab, fault):
 def test_workers_may_be_lost_one_after_another(lab):
     command = ["generate", "data", "--vertices=300000", *RECIPE[1:]]
     leader, workers = start_team(lab, 3, *command)
-    reach(leader, "checking edges")
+    reach(leader, "checking edges", *workers)
     for worker in workers[:2]:
         worker.kill()
         worker.wait()
@@ -125,7 +125,7 @@ def test_workers_may_be_lost_one_after_another(lab):
 
 def test_an_import_begins_anew_once_both_copies_are_lost(lab):
     leader, workers = start_team(lab, 2)
-    reach(leader, "checking edges")
+    reach(leader, "checking edges", *workers)
     own = lab.folder / ".data.importing"
     leader.kill()
     leader.wait()
@@ -141,7 +141,7 @@ def test_an_import_begins_anew_once_both_copies_are_lost(lab):
 
 def test_a_damaged_copy_costs_nothing(lab):
     leader, workers = start_team(lab, 2)
-    reach(leader, "checking edges")
+    reach(leader, "checking edges", *workers)
     leader.send_signal(signal.SIGSTOP)
     drawn = [it for it in outputs(workers[0].scratch) if it.parts[-3] == "0"]
     for path in drawn:
@@ -153,7 +153,7 @@ def test_a_damaged_copy_costs_nothing(lab):
 
 def test_all_processes_may_be_stopped_and_started_again(lab):
     leader, workers = start_team(lab, 2)
-    reach(leader, "weighing edges")
+    reach(leader, "weighing edges", *workers)
     leader.send_signal(signal.SIGINT)
     assert "resumes" in leader.finish(code=1)
     workers[0].kill()
@@ -228,14 +228,14 @@ def test_a_bucket_gets_little_but_the_dataset(lab, proxy):  # noqa: F811
 
     proxy.rule = count
     leader, workers = start_team(lab, 2, *command)
-    reach(leader, "ordering communities")
+    reach(leader, "ordering communities", *workers)
     # The server may fail a write while it clears an emptied folder, and that write is sent again.
     written.subtract(path for verb, path in proxy.failed_upstream if verb == "PUT")
     assert max(written.values()) == 1, "a server makes the writers of one name take turns"
     leader.kill()
     leader.wait()
     resumed = lab.stratum(*command, "--share").stderr
-    assert "weighing edges" in leader.log.read_text()
+    assert any("weighing edges" in it.log.read_text() for it in (leader, *workers))
     assert "weighing edges" not in resumed and "finding communities" not in resumed
     assert all("no more work" in worker.finish() for worker in workers)
     assert_whole(lab, proxy.folder / "made")

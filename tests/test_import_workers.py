@@ -8,9 +8,10 @@ import time
 from collections import Counter
 from pathlib import Path
 
+import psutil
 import pytest
 
-from harness import Background, wait_until
+from harness import Background, freeze, wait_until
 from test_import_buckets import proxy  # noqa: F401
 from test_import_destinations import as_root, with_volume
 from test_import_tasks import RECIPE, digests, made, reach
@@ -131,8 +132,10 @@ def test_an_import_begins_anew_once_both_copies_are_lost(lab):
     leader.wait()
     for worker in workers:
         reach(worker, "has lost its leader")
+    freeze([psutil.Process(workers[0].pid)])  # Its last task may still be renaming a draft.
     for path in [*outputs(own), *outputs(workers[0].scratch)]:
         path.write_bytes(bytes(path.stat().st_size))
+    workers[0].send_signal(signal.SIGCONT)
     workers[1].kill()
     assert ANEW in lab.stratum(*COMMAND, "--share").stderr
     assert workers[0].finish().count("waiting for an import") == 2
@@ -142,10 +145,11 @@ def test_an_import_begins_anew_once_both_copies_are_lost(lab):
 def test_a_damaged_copy_costs_nothing(lab):
     leader, workers = start_team(lab, 2)
     reach(leader, "checking edges", *workers)
-    leader.send_signal(signal.SIGSTOP)
+    freeze([psutil.Process(it.pid) for it in (leader, workers[0])])
     drawn = [it for it in outputs(workers[0].scratch) if it.parts[-3] == "0"]
     for path in drawn:
         path.write_bytes(bytes(path.stat().st_size))
+    workers[0].send_signal(signal.SIGCONT)
     leader.send_signal(signal.SIGCONT)
     assert drawn and ANEW not in leader.finish()
     assert_whole(lab)
